@@ -53,7 +53,8 @@ def read_payments(devnet: Devnet, address: str, payment_count: int) -> None:
 def time_wallet(devnet: Devnet, row_count: int) -> Any:
     """Returns one payment to an address that has received `row_count` others."""
     run_wallet, merchant = devnet.run_wallet, generate_address()
-    run_wallet("send", "--file", write_payroll(devnet.directory / "a.csv", [merchant] * row_count))
+    merchant_file = write_payroll(devnet.directory / "a.csv", [merchant] * row_count)
+    run_wallet("send", "--file", merchant_file, "--name=merchant")
     recipients = [generate_address() for _ in range(row_count)]
     payroll = ["send", "--file", write_payroll(devnet.directory / "b.csv", recipients)]
     names = iter(range(PAYROLL_COUNT))

@@ -156,7 +156,7 @@ async fn measure_withdrawals(devnet: &Devnet, row_count: u64) -> anyhow::Result<
     let (device, client) =
         (Device::create(devnet, 0, 0).await?, Client::new(devnet.network.clone())?);
     let (start_height, mut max_blocks) = (client.get_base_tip().await?, 0);
-    let results = device.run_wallet(&["withdraw", &file]).await?;
+    let results = device.run_wallet(&["withdraw", &file, "--name=benchmark"]).await?;
     ensure!(results.len() as u64 == row_count, "{} of {row_count} rows were paid", results.len());
     for result in results {
         let txid: Txid = serde_json::from_value(result["txid"].clone())?;

@@ -32,6 +32,11 @@ pub enum Error {
          network may have been recreated, so move the wallet's store away"
     )]
     OtherLedger { id: String },
+    #[error(
+        "nonce {nonce} is an equal transfer, which a copy of this wallet may have made for one of its \
+         rows; cancel it, and send only the rows that the statement lacks"
+    )]
+    PossibleRepeat { nonce: u64 },
     #[error("no stored payment has the identifier {0:?}")]
     UnknownId(String),
     #[error("it has not executed, and nothing on the ledger has ended it")]
@@ -61,7 +66,7 @@ impl Error {
             Self::Client(error) => return error.get_code(),
             Self::Store(_) | Self::OtherLedger { .. } => ErrorCode::Internal,
             Self::InvalidRequest(_) | Self::KeyRequired => ErrorCode::MalformedRequest,
-            Self::Unreported { .. } => ErrorCode::DuplicatePayment,
+            Self::Unreported { .. } | Self::PossibleRepeat { .. } => ErrorCode::DuplicatePayment,
             Self::KeyReused { .. } => ErrorCode::IdempotencyKeyReused,
             Self::UnknownId(_) => ErrorCode::NotFound,
             Self::Unexecuted

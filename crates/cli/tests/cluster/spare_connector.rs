@@ -64,9 +64,7 @@ async fn only_a_final_spare_of_this_wallet_saves_the_wait() -> Result<()> {
 
     // That withdrawal has requested the next spare. With it, the Payout needs no block at all.
     admin.mine_blocks(6).await?;
-    let copy = User { directory: devnet.config.directory.join("copy") };
-    let mut copy_command = std::process::Command::new("cp");
-    assert!(copy_command.arg("-r").args([&user.directory, &copy.directory]).status()?.success());
+    let copy = user.create_copy("copy");
     let mut second = user.start_command(&["withdraw", "20000"]);
     let events = second.wait_for_event("acknowledged").await;
     assert!(!events.contains(&"requesting_connector".to_owned()));
@@ -80,14 +78,13 @@ async fn only_a_final_spare_of_this_wallet_saves_the_wait() -> Result<()> {
     })
     .await?;
     admin.reorganize(&Reorg { depth: 1, dropped, ..Reorg::default() }).await?;
-    let is_debited = async || Ok(copy.run_wallet(&["balance"]).await["balance"] == 968_000);
+    let is_debited = async || Ok(copy.run_wallet(&["balance"]).await["balance"] == 967_800);
     wait_until("the copy sees the debit", TIMEOUT, is_debited).await?;
-    copy.expect_error(&["withdraw", "20000", "--fee", "1001"], "an equal withdrawal").await;
     let mut third = copy.start_command(&["withdraw", "30000", "--fee", "1001"]);
     third.wait_for_event("requesting_connector").await;
     mine_until_exit(&devnet, second).await?;
     mine_until_exit(&devnet, third).await?;
     user.wait_for_balance("base_balance", 60_000).await;
-    user.wait_for_balance("balance", 1_000_000 - 60_000 - 3_001).await;
+    user.wait_for_balance("balance", 1_000_000 - 60_000 - 3_301).await;
     Ok(())
 }

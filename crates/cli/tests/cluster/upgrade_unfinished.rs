@@ -84,6 +84,18 @@ impl Case {
             Work::Exit => &["exit", &amount],
             Work::Deposit => unreachable!("a deposit has no signed operation"),
         };
+        // This release starts no payroll in era 1, and only finishes one of an earlier release.
+        let arguments = if self.work == Work::Payroll
+            && devnet.config.executable == Path::new(EXECUTABLE)
+        {
+            let build_entry = |(nonce, amount)| json!({ "recipient": recipient, "amount": amount, "nonce": nonce });
+            let entries = [(0, 1), (1, AMOUNT - 1)].map(build_entry);
+            self.user
+                .write_record("payrolls/may", json!({ "name": "2027-05", "entries": entries }));
+            &["resume"]
+        } else {
+            arguments
+        };
         let interruption = match self.schedule {
             Schedule::DeliveredBeforeCommit => Interruption::AfterDelivery,
             _ => Interruption::BeforeDelivery,

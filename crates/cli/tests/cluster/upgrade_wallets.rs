@@ -37,14 +37,8 @@ async fn repeated_withdrawal_above_the_limit_of_era_2_is_paid_once() -> Result<(
     let client = Client::new(devnet.network.clone())?;
     let interrupt_withdrawal = async |(index, command): (u64, &str)| {
         let options = [&format!("--devnet-account={index}"), "--no-passphrase"];
-        let (user, created) = User::create(&devnet, &format!("user-{index}"), &options).await;
-        let destination = created["base_address"].as_str().unwrap();
-        let rows = format!("destination,amount\n{destination},{LARGE_AMOUNT}\n");
-        let arguments = Vec::from_iter(command.split(' ').map(|argument| match argument {
-            "FILE" => user.write_file("rows.csv", &rows),
-            "AMOUNT" => LARGE_AMOUNT.to_string(),
-            _ => argument.to_owned(),
-        }));
+        let (user, _) = User::create(&devnet, &format!("user-{index}"), &options).await;
+        let arguments = vec![command.to_owned(), LARGE_AMOUNT.to_string()];
         let mut child = user.build_command(&[]).args(&arguments).spawn()?;
         let address = devnet.config.get_accounts().derive_account_keys(index).get_address();
         // The command cannot end, because its Payout gets fewer than 6 confirmations.
@@ -57,12 +51,7 @@ async fn repeated_withdrawal_above_the_limit_of_era_2_is_paid_once() -> Result<(
         child.kill().await?;
         anyhow::Ok((user, arguments))
     };
-    let commands = [
-        "withdraw AMOUNT",
-        "withdraw --file FILE",
-        "withdraw --file FILE --from-nonce=0",
-        "exit AMOUNT",
-    ];
+    let commands = ["withdraw", "exit"];
     let mut cases = Vec::new();
     devnet.base_admin.set_block_interval(None).await?;
     for case in (0..).zip(commands) {
@@ -73,7 +62,9 @@ async fn repeated_withdrawal_above_the_limit_of_era_2_is_paid_once() -> Result<(
 
     let fee = devnet.config.parameters.min_withdrawal_fee.0;
     let repeat_withdrawal = async |(user, arguments): &(User, Vec<String>)| {
-        let result = user.run_wallet(&Vec::from_iter(arguments.iter().map(String::as_str))).await;
+        let repeat = user.start_command(&Vec::from_iter(arguments.iter().map(String::as_str)));
+        assert!(repeat.wait_for_refusal().await, "{arguments:?}");
+        let result = user.run_wallet(&["resume"]).await;
         assert_eq!(result["amount"], LARGE_AMOUNT, "{arguments:?}");
         user.wait_for_balance("balance", 2 * LARGE_AMOUNT - fee).await;
         user.wait_for_balance("base_balance", LARGE_AMOUNT).await;

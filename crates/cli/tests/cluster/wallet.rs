@@ -47,9 +47,9 @@ async fn remittance_survives_a_crash_of_each_command() {
 
     // The recipient has never owned a base coin.
     recipient.kill_at_event(&["withdraw", "50000"], "signed").await;
-    assert_eq!(recipient.run_wallet(&["resume"]).await["fee"], 1_000);
+    assert_eq!(recipient.run_wallet(&["resume"]).await["fee"], 1_100);
     recipient.wait_for_balance("base_balance", 50_000).await;
-    recipient.wait_for_balance("balance", 9_000).await;
+    recipient.wait_for_balance("balance", 8_900).await;
     assert_eq!(recipient.run_wallet(&["refresh"]).await["nodes"].as_array().unwrap().len(), 5);
 
     let newer = recipient.run_wallet(&["history", "--limit", "1"]).await;
@@ -73,16 +73,8 @@ async fn remittance_survives_a_crash_of_each_command() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payroll_pays_each_row_once() {
-    finish_interrupted_payroll(Fixture::acquire().await).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn payroll_pays_each_row_once_by_its_nonce_in_era_1() {
-    finish_interrupted_payroll(Fixture::acquire_era_1().await).await;
-}
-
-async fn finish_interrupted_payroll(fixture: Fixture) {
     const ROW_COUNT: u8 = 200;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, _) =
         User::create(&devnet, "employer", &["--devnet-account", "0", "--no-passphrase"]).await;
@@ -94,7 +86,7 @@ async fn finish_interrupted_payroll(fixture: Fixture) {
             write_file(&user.directory.join(name), &(header.to_owned() + &rows))
         };
     let format_clean = |address, amount| format!("{address},{amount}\n");
-    let file = build_file("may.csv", "recipient,amount\n", format_clean, ROW_COUNT - 1);
+    let file = build_file("may.csv", "recipient,amount\n", format_clean, ROW_COUNT);
 
     // With no quorum, the operators take the transfers and send no receipt.
     let paused = [NodeId::Operator(0), NodeId::Operator(1)];
@@ -103,7 +95,7 @@ async fn finish_interrupted_payroll(fixture: Fixture) {
         .await;
     paused.iter().for_each(|&node| devnet.resume_node(node).unwrap());
 
-    // The file is saved again by a spreadsheet, with one more row.
+    // The file is saved again by a spreadsheet.
     let format_saved = |address, amount| format!("Zoë;{amount};{address}\r\n;;\r\n");
     let file = build_file(
         "may.csv",
@@ -111,23 +103,18 @@ async fn finish_interrupted_payroll(fixture: Fixture) {
         format_saved,
         ROW_COUNT,
     );
-    let is_era_2 = devnet.config.era_2.is_some();
-    if is_era_2 {
-        user.wait_for_balance("nonce", (ROW_COUNT - 1).into()).await;
-    }
+    let extended = build_file("more.csv", "recipient,amount\n", format_clean, ROW_COUNT + 1);
+    user.expect_error(&["send", "--name=may", "--file", &extended], "with other rows").await;
+    user.wait_for_balance("nonce", ROW_COUNT.into()).await;
     let quote = user.run_wallet(&["send", "--name=may", "--file", &file, "--dry-run"]).await;
-    if is_era_2 {
-        assert_eq!(quote["unpaid_count"], 1);
-    }
-    // In era 2 the payroll's key identifies the rows, so the wallet stores no nonce for them.
-    assert_eq!(quote["in_flight_count"], devnet.config.era_2.map_or(ROW_COUNT - 1, |_| 0));
+    assert_eq!(quote["unpaid_count"], 0);
     user.run_wallet(&["send", "--name=may", "--file", &file]).await;
     assert_eq!(
         user.run_wallet(&["send", "--name=may", "--file", &file]).await["skipped_count"],
         ROW_COUNT
     );
     let copy = build_file("may (1).csv", "recipient,amount\n", format_clean, ROW_COUNT);
-    user.expect_error(&["send", "--file", &copy], "already paid 200 of these 200 rows").await;
+    user.expect_error(&["send", "--file", &copy], "--file needs a --name").await;
 
     let total: u64 = (1..=ROW_COUNT).map(|index| u64::from(index % 9 + 1)).sum();
     // Each payroll has an idempotency key.
@@ -155,7 +142,7 @@ async fn withdrawal_and_exit_are_paid_with_every_operator_gone() {
         exiting_user.run_wallet(&["exit"])
     );
     withdrawing_user.wait_for_balance("base_balance", 70_000).await;
-    exiting_user.wait_for_balance("base_balance", 999_000).await;
+    exiting_user.wait_for_balance("base_balance", 998_900).await;
 }
 
 #[tokio::test]

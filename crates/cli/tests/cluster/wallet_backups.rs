@@ -4,24 +4,24 @@ use bitcoin::hashes::{Hash as _, sha256};
 use futures::FutureExt as _;
 use futures::future::join_all;
 use serde_json::json;
+use tovana_client::{Client, Wallet};
+use tovana_protocol::{Action, Amount};
 
 use crate::support::Fixture;
+use crate::wallet_link::Interruption;
 use crate::wallet_repeats::{Case, run_cases, start_devnet};
+use crate::wallet_schedules::run_command;
 
 impl Case<'_> {
-    /// Copies the first device's record of a payroll, or of its single transfer if `name` is `None`.
-    /// The result restores it.
-    pub fn create_backup(&self, name: Option<&str>) -> impl FnOnce() + use<> {
-        let name =
-            name.map_or("transfer".to_owned(), |it| sha256::Hash::hash(it.as_bytes()).to_string());
-        let path = self.first.find_store_directory().join(format!("payrolls/{name}.json"));
-        let bytes = std::fs::read(&path).unwrap();
-        let mark_path =
-            self.first.find_store_directory().join(format!("paid-payrolls/{name}.json"));
-        move || {
-            std::fs::write(path, bytes).unwrap();
-            std::fs::remove_file(mark_path).ok();
-        }
+    /// Leaves a payroll as an earlier release does that is killed after it has saved the nonces.
+    pub fn store_era_1_payroll(&self, name: &str, rows: &[(u8, u64)], first_nonce: Option<u64>) {
+        let build_entry = |(offset, &(index, amount)): (u64, &(u8, u64))| {
+            let nonce = first_nonce.map(|nonce| nonce + offset);
+            json!({ "recipient": self.derive_recipient(index), "amount": amount, "nonce": nonce })
+        };
+        let entries = Vec::from_iter((0..).zip(rows).map(build_entry));
+        let path = format!("payrolls/{}", sha256::Hash::hash(name.as_bytes()));
+        self.first.write_record(&path, json!({ "name": name, "entries": entries }));
     }
 
     async fn use_next_nonce(&self) {
@@ -41,7 +41,8 @@ async fn backup_repeats_no_ended_work_of_era_1() {
         check_cancelled_payroll,
         check_payroll_cancelled_after_lost_nonce,
         check_cancellation_of_other_payroll,
-        check_corrected_payroll,
+        check_equal_rows_of_two_payrolls,
+        check_payroll_of_many_rows,
         check_row_paid_with_earlier_nonce,
         check_exit_paid_by_other_directory,
     );
@@ -51,7 +52,7 @@ async fn check_exit_paid_by_other_directory(case: Case<'_>) {
     let destination = case.derive_destination(0);
     case.first.store_command(&["withdraw", "5000", "--to", &destination]).await;
     case.second.run_wallet(&["exit", "5000", "--to", &destination]).await;
-    case.first.expect_error(&["exit"], "a paid withdrawal, which may be the same payment").await;
+    case.first.expect_error(&["exit"], "has failed").await;
     assert_eq!(case.list_base_payments(0).await, [5_000]);
 }
 
@@ -59,73 +60,77 @@ async fn check_transfer_paid_with_later_nonce(case: Case<'_>) {
     let send = ["send", &case.derive_recipient(0).to_string(), "10"];
     case.first.run_wallet(&send).await;
     case.first.store_command(&send).await;
-    let restore_backup = case.create_backup(None);
+    let backup = case.first.create_copy("backup");
     case.use_next_nonce().await;
     assert_eq!(case.first.run_wallet(&["resume"]).await["nonce"], 2);
     case.wait_for_nodes().await;
-    restore_backup();
-    case.first.expect_error(&["resume"], "nonce 2 is an equal transfer").await;
+    let repeat = backup.run_wallet(&["resume"]).await;
+    assert_eq!((&repeat["nonce"], &repeat["is_repeat"]), (&json!(2), &json!(true)));
     assert_eq!((case.list_unfinished().await, case.list_balances(1).await), (json!([]), vec![20]));
 }
 
+/// Each signed row of era 1 needs only its nonce, so a cancellation uses all of them.
 async fn check_cancelled_payroll(case: Case<'_>) {
-    case.first
-        .store_command(&["send", &case.write_rows("recipient", &[(0, 10)]), "--name=may"])
-        .await;
-    check_cancellation(case).await;
+    case.store_era_1_payroll("may", &[(0, 10), (1, 20)], Some(0));
+    check_cancellation(&case, 2).await;
+    case.first.wait_for_balance("nonce", 2).await;
 }
 
 async fn check_payroll_cancelled_after_lost_nonce(case: Case<'_>) {
-    case.first
-        .store_command(&["send", &case.write_rows("recipient", &[(0, 10)]), "--name=may"])
-        .await;
+    case.store_era_1_payroll("may", &[(0, 10)], Some(0));
     case.use_next_nonce().await;
-    check_cancellation(case).await;
+    check_cancellation(&case, 1).await;
 }
 
-async fn check_cancellation(case: Case<'_>) {
-    let restore_backup = case.create_backup(Some("may"));
-    case.first.run_wallet(&["cancel", "may"]).await;
+async fn check_cancellation(case: &Case<'_>, row_count: u64) {
+    let backup = case.first.create_copy("backup");
+    assert_eq!(case.first.run_wallet(&["cancel", "may"]).await["cancelled_count"], row_count);
     case.wait_for_nodes().await;
-    restore_backup();
-    std::fs::remove_dir_all(case.first.find_store_directory().join("account")).unwrap();
-    for _ in 0..2 {
-        case.first.expect_error(&["resume"], "may have cancelled these payments").await;
-    }
-    assert_eq!(case.first.run_wallet(&["cancel", "may"]).await["cancelled_count"], 1);
-    assert_eq!(case.list_balances(1).await, [0]);
-    let payroll = ["send", &case.write_rows("recipient", &[(0, 10)]), "--name=may"];
-    assert_eq!(case.first.run_wallet(&payroll).await["paid_count"], 1);
+    backup.expect_error(&["resume"], "it was cancelled").await;
+    assert_eq!(case.list_balances(2).await, [0, 0]);
 }
 
 /// The cancellation takes the nonce of a second payroll in the same directory.
 async fn check_cancellation_of_other_payroll(case: Case<'_>) {
-    for (index, name) in [(0, "--name=may"), (1, "--name=june")] {
-        let file = case.write_rows("recipient", &[(index, 10)]);
-        case.first.store_command(&["send", &file, name]).await;
-    }
+    case.store_era_1_payroll("may", &[(0, 10)], Some(0));
+    case.store_era_1_payroll("june", &[(1, 10)], Some(0));
     case.first.run_wallet(&["cancel", "may"]).await;
-    case.first.run_wallet(&["resume"]).await;
-    assert_eq!(case.list_balances(2).await, [0, 10]);
+    // Nothing in era 1 says which payroll a cancellation ends. Either outcome must be the true one.
+    let is_paid = run_command(&case.first, &["resume"]).await.status.success();
+    assert_eq!(case.list_balances(2).await, [0, if is_paid { 10 } else { 0 }]);
+    assert_eq!(case.list_unfinished().await, json!([]));
 }
 
-async fn check_corrected_payroll(case: Case<'_>) {
-    let [original, corrected] = [10, 15].map(|it| case.write_rows("recipient", &[(0, it)]));
-    case.first.store_command(&["send", &original, "--name=may"]).await;
-    case.second.run_wallet(&["send", &corrected, "--name=may"]).await;
-    case.wait_for_nodes().await;
-    case.first.expect_error(&["resume"], "may be a corrected version").await;
-    assert_eq!(case.list_balances(1).await, [15]);
+/// In era 1, equal rows with one nonce are one operation.
+async fn check_equal_rows_of_two_payrolls(case: Case<'_>) {
+    case.store_era_1_payroll("january", &[(0, 10)], None);
+    case.store_era_1_payroll("february", &[(0, 10)], Some(0));
+    assert_eq!(case.first.list_results(&["resume"]).await.len(), 2);
+    assert_eq!(case.list_balances(1).await, [20]);
+}
+
+async fn check_payroll_of_many_rows(case: Case<'_>) {
+    let mut rows = Vec::from_iter((0..200).map(|index| (index % 2, 5)));
+    case.store_era_1_payroll("may", &rows, Some(0));
+    case.first.interrupt_command(&["resume"], Interruption::AfterDelivery).await;
+    rows.reverse();
+    let arguments = ["send", &case.write_rows("recipient", &rows), "--name=may"];
+    case.first.run_wallet(&arguments).await;
+    assert_eq!(case.first.run_wallet(&arguments).await["skipped_count"], 200);
+    assert_eq!(case.list_balances(2).await, [500, 500]);
 }
 
 async fn check_row_paid_with_earlier_nonce(case: Case<'_>) {
-    let [extended, original] =
-        [&[(1, 20), (0, 10)][..], &[(0, 10)]].map(|rows| case.write_rows("recipient", rows));
-    case.first.store_command(&["send", &extended, "--name=may"]).await;
-    case.second.run_wallet(&["send", &original, "--name=may"]).await;
+    case.store_era_1_payroll("may", &[(1, 20), (0, 10)], Some(0));
+    // It signs as earlier releases do.
+    let mut wallet =
+        Wallet::new(Client::new(case.devnet.network.clone()).unwrap(), case.get_keys());
+    let transfer = Action::Transfer { recipient: case.derive_recipient(0), amount: Amount(10) };
+    wallet.execute_action(transfer).await.unwrap();
     case.wait_for_nodes().await;
-    case.first.expect_error(&["resume"], "or its payment").await;
-    assert_eq!(case.first.run_wallet(&["cancel", "may"]).await["matched_count"], 1);
-    case.first.run_wallet(&["send", &extended, "--name=may"]).await;
-    assert_eq!(case.list_balances(2).await, [10, 20]);
+    for command in [&["resume"][..], &["cancel", "may"]] {
+        run_command(&case.first, command).await;
+        assert_eq!(case.list_balances(2).await, [10, 0]);
+    }
+    assert_eq!(case.list_unfinished().await, json!([]));
 }

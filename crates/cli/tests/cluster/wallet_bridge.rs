@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::json;
-use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::wait::wait_until;
-use tovana_protocol::Amount;
+use tovana_keys::format_base_address;
 
 use crate::support::{Fixture, get_fees};
 use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient, start_devnet};
@@ -37,7 +36,8 @@ async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
     let user = User::restore_funded(&devnet, "original").await;
     interrupt_withdrawal(&devnet, &user).await;
     resume_mining(&devnet).await;
-    assert_eq!(user.run_wallet(&["withdraw", "10000"]).await["nonce"], 0);
+    assert!(user.start_command(&["withdraw", "10000"]).wait_for_refusal().await);
+    assert_eq!(user.run_wallet(&["resume"]).await["nonce"], 0);
 
     interrupt_withdrawal(&devnet, &user).await;
     let restored = User::restore_funded(&devnet, "restored").await;
@@ -52,7 +52,6 @@ async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
         restored.run_wallet(&["balance"]).await["unfinished"],
         json!(["withdrawal of 10000"])
     );
-    restored.expect_error(&["withdraw", "10000"], "an equal withdrawal with nonce 1").await;
     // The withdrawal's Payout is then sent, and not final.
     for _ in 0..9 {
         devnet.mine_in_lockstep(1, &tovana_harness::devnet::BlockConsumer::ALL).await.unwrap();
@@ -61,26 +60,20 @@ async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
     exit.wait_for_event("paid").await;
     resume_mining(&devnet).await;
     assert!(exit.child.wait().await.unwrap().success());
-    restored.wait_for_balance("balance", STARTING_BALANCE - 22_000).await;
+    restored.wait_for_balance("balance", STARTING_BALANCE - 22_200).await;
     restored.wait_for_balance("base_balance", 20_000).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn withdrawal_resumed_after_its_deadline_is_paid() {
+async fn withdrawal_resumed_after_its_deadline_is_paid_only_on_request() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
-    let keys = devnet.config.get_accounts().derive_account_keys(0);
-    let destination = keys.payout.get_output_key();
-    let mut wallet = Wallet::new(Client::new(devnet.network.clone()).unwrap(), keys);
-    let pending = wallet.prepare_withdrawal(destination, Amount(10_000), Amount(1_000)).await;
-
-    // The record has the form of older wallets.
-    let mut record = json!(pending.unwrap());
-    record.as_object_mut().unwrap().remove("is_watch_only");
-    record["withdrawal"]["connector_deadline"] = json!(1);
-    user.write_record("withdrawals/0", record);
-    assert_eq!(user.run_wallet(&["resume"]).await["amount"], 10_000);
+    let key = devnet.config.get_accounts().derive_account_keys(0).payout.get_output_key();
+    user.store_command(&["withdraw", "10000", "--to", &format_base_address(key)]).await;
+    let id = user.expire_withdrawal().await;
+    assert_eq!(user.read_error(&["resume"]).await["state"], "open");
+    assert_eq!(user.run_wallet(&["resume", &id]).await["amount"], 10_000);
     user.run_wallet(&["send", &derive_recipient(1).to_string(), "1"]).await;
 
     // The payment went to the key of older wallets. Spending it needs no node.
@@ -106,14 +99,14 @@ async fn one_account_has_many_withdrawals_in_flight() {
     let row = format!("{},700\n", address.as_str().unwrap());
     let file = user
         .write_file("file.csv", &format!("destination,amount\n{}", row.repeat(ROW_COUNT as usize)));
-    user.kill_at_event(&["withdraw", "--file", &file], "signed").await;
-    assert_eq!(user.list_results(&["withdraw", "--file", &file]).await.len() as u64, ROW_COUNT);
-    user.expect_error(&["withdraw", "--file", &file], "pass --from-nonce 4 ").await;
-    user.run_wallet(&["withdraw", "--file", &file, "--from-nonce=4"]).await;
+    let arguments = ["withdraw", "--file", &file, "--name=may"];
+    user.kill_at_event(&arguments, "signed").await;
+    assert_eq!(user.list_results(&arguments).await.len() as u64, ROW_COUNT);
+    assert!(user.list_results(&arguments).await.iter().all(|result| result["is_repeat"] == true));
     user.wait_for_balance("base_balance", 20_000 + ROW_COUNT * 700).await;
     // Each row has an idempotency key.
     let row_debit = 1_700 + get_fees(&devnet).record_fee.0;
-    user.wait_for_balance("balance", STARTING_BALANCE - 24_000 - ROW_COUNT * row_debit).await;
+    user.wait_for_balance("balance", STARTING_BALANCE - 24_400 - ROW_COUNT * row_debit).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -26,11 +26,12 @@ async fn large_withdrawal_of_era_1_is_paid_once_and_an_exit_blocks_no_payroll() 
     let withdraw = ["withdraw", &amount.to_string(), "--to", &case.derive_destination(0)];
     case.first.store_command(&withdraw).await;
     devnet.base_admin.set_block_interval(None).await.unwrap();
-    case.first.kill_at_event(&withdraw, "acknowledged").await;
+    case.first.kill_at_event(&["resume"], "acknowledged").await;
     devnet.base_admin.set_block_interval(block_interval).await.unwrap();
     devnet.upgrade_network(Era::Two).await.unwrap();
 
-    case.first.run_wallet(&withdraw).await;
+    assert!(case.first.start_command(&withdraw).wait_for_refusal().await);
+    case.first.run_wallet(&["resume"]).await;
     assert_eq!(case.list_base_payments(0).await, [amount]);
     case.first.run_wallet(&["exit", "5000"]).await;
     let payroll = ["send", &case.write_rows("recipient", &[(0, 700), (1, 700)]), "--name=may"];

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tovana_client::{Client, IdempotencyKey, PayrollEntry, PendingWithdrawal, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::load::devices::Contention;
 use tovana_harness::wait::wait_until;
@@ -23,11 +22,6 @@ async fn start_devnet(fixture: &Fixture) -> Devnet {
         ..config
     };
     Devnet::start(config).await.unwrap()
-}
-
-fn open_wallet(devnet: &Devnet) -> Wallet {
-    let client = Client::new(devnet.network.clone()).unwrap().with_timeout(TIMEOUT);
-    Wallet::new(client, devnet.config.get_accounts().derive_account_keys(0))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -70,17 +64,19 @@ async fn network_record_decides_whether_a_payment_or_payroll_is_a_repeat() {
     let pay = |file, name| ["send", file, name, "--reference-column=pay slip"];
     assert_eq!(first.run_wallet(&pay(&original, "--name=may")).await["paid_count"], 2);
     second.expect_error(&pay(&corrected, "--name=may"), "idempotency_key_reused").await;
-    second.run_wallet(&pay(&extended, "--name=may")).await;
+    first.expect_error(&pay(&extended, "--name=may"), "idempotency_key_reused").await;
+    // The ledger records only the paid rows, so another device pays just the added one.
+    assert_eq!(second.run_wallet(&pay(&extended, "--name=may")).await["paid_count"], 1);
     assert_eq!(second.run_wallet(&pay(&original, "--name=june")).await["paid_count"], 2);
 
     // Two devices pay one payroll at once, in opposite orders.
-    let (recipient, key) = (derive_recipient(3), IdempotencyKey::from_text("july").unwrap());
-    let mut rows: Vec<_> =
-        (1..=100).map(|amount| PayrollEntry::new(recipient, Amount(amount))).collect();
-    let mut reversed: Vec<_> = rows.iter().rev().cloned().collect();
-    let pay_rows =
-        async |rows: &mut [_]| open_wallet(&devnet).pay_keyed_payroll(key, rows, |_| {}).await;
-    tokio::try_join!(pay_rows(&mut rows), pay_rows(&mut reversed)).unwrap();
+    let mut lines = Vec::from_iter((1..=100).map(|amount| format!("{eva},{amount},\n")));
+    let file = write_rows("july.csv", &lines.concat());
+    lines.reverse();
+    let reversed = write_rows("reversed.csv", &lines.concat());
+    let arguments = [pay(&file, "--name=july"), pay(&reversed, "--name=july")];
+    let results = tokio::join!(first.run_wallet(&arguments[0]), second.run_wallet(&arguments[1]));
+    let [rows, reversed] = [&results.0, &results.1].map(|it| it["rows"].as_array().unwrap());
     assert!(rows.iter().eq(reversed.iter().rev()));
 
     let (amounts, fees) = (500 + 2 * 15 + 9 + 5_050, 106 * 10 + (3 + 4) * 100);
@@ -103,20 +99,15 @@ async fn withdrawals_are_split_paid_once_for_a_key_and_independent_of_their_nonc
         User::restore_funded(&devnet, "first").await,
         User::restore_funded(&devnet, "second").await,
     );
-    let (mut wallet, parameters) = (open_wallet(&devnet), &devnet.network.genesis.parameters);
+    let parameters = &devnet.network.genesis.parameters;
     let (amount, fee) = (parameters.max_vault_amount.0 + 1, parameters.min_withdrawal_fee);
 
     // A transfer takes the nonce of a signed withdrawal, and of a signed exit.
-    let destination = wallet.get_base_key().get_output_key();
-    let prepare = async |is_forced| {
-        let pending = wallet.clone().prepare_withdrawal(destination, Amount(5_000), fee).await;
-        PendingWithdrawal { is_forced, ..pending.unwrap() }
-    };
-    let withdrawals: [_; 2] = tokio::join!(prepare(false), prepare(true)).into();
-    wallet.transfer(derive_recipient(1), Amount(1)).await.unwrap();
-    for result in wallet.complete_withdrawals(&withdrawals, |_, _| {}).await {
-        result.unwrap();
-    }
+    let third = User::restore_funded(&devnet, "third").await;
+    let small = ["withdraw", "5000", &format!("--fee={fee}")];
+    tokio::join!(first.store_command(&small), third.store_command(&small));
+    second.run_wallet(&["send", &derive_recipient(1).to_string(), "1"]).await;
+    tokio::join!(first.run_wallet(&["resume"]), third.run_wallet(&["exit"]));
 
     let withdraw = [
         "withdraw",
@@ -135,12 +126,12 @@ async fn withdrawals_are_split_paid_once_for_a_key_and_independent_of_their_nonc
         Ok(entries.iter().filter(|entry| entry["change"]["kind"] == "payout").count() == 4)
     };
     wait_until("the statement has 4 payouts", TIMEOUT, has_payouts).await.unwrap();
-    assert_eq!(second.run_wallet(&withdraw).await["is_repeat"], true);
+    assert!(second.list_results(&withdraw).await.iter().all(|part| part["is_repeat"] == true));
     second
         .expect_error(&["withdraw", "5000", "--idempotency-key=1"], "idempotency_key_reused")
         .await;
 
-    let debit = 111 + 10_000 + amount + 4 * fee.0 + 2 * 100;
+    let debit = 111 + 10_000 + amount + 4 * fee.0 + 4 * 100;
     second.wait_for_balance("balance", devnet.config.starting_balance.0 - debit).await;
     let entries = second.list_results(&["statement"]).await;
     let exit = entries.iter().find(|entry| entry["change"]["kind"] == "exit").unwrap();

@@ -1,9 +1,9 @@
 //! Options, keys, amounts and addresses that the wallet must refuse, because they would pay wrongly.
 
-use tovana_client::{Client, IdempotencyKey, PaymentLabel, Wallet};
+use tovana_client::{Client, IdempotencyKey, Wallet};
 use tovana_keys::format_base_address;
-use tovana_protocol::Amount;
 use tovana_protocol::base::OutputKey;
+use tovana_protocol::{Action, Amount, Payment, PaymentIdentity, PaymentKind};
 
 use crate::support::{EXECUTABLE, Fixture};
 use crate::wallet_user::{User, derive_recipient, start_devnet};
@@ -22,10 +22,13 @@ fn expect_usage_error(command_line: &str, expected: &str) {
 #[test]
 fn option_without_an_effect_is_a_usage_error() {
     for command in [format!("wallet send {} 5", derive_recipient(1)), "wallet withdraw 5".into()] {
-        for option in ["--from-nonce=0", "--thousands-separator=,", "--reference-column=invoice"] {
+        for option in ["--thousands-separator=,", "--reference-column=invoice"] {
             expect_usage_error(&format!("{command} {option}"), "cannot be used with");
         }
     }
+    expect_usage_error("wallet withdraw 5 --from-nonce=0", "unexpected argument");
+    expect_usage_error("wallet withdraw --all --thousands-separator=,", "cannot be used with");
+    expect_usage_error("wallet resume --fee=5", "<PAYMENT>");
     expect_usage_error("wallet send --file=a --thousands-separator=x", "a comma or a period");
     for command_line in [
         "wallet new --no-passphrase --passphrase-file=a",
@@ -62,8 +65,10 @@ async fn key_that_looks_like_another_is_refused_unless_it_has_been_used() {
     // A released wallet accepted any spelling.
     let keys = devnet.config.get_accounts().derive_account_keys(0);
     let mut wallet = Wallet::new(Client::new(devnet.network.clone()).unwrap(), keys);
-    let key = Some(IdempotencyKey::from_text("Aou\u{302}t").unwrap());
-    wallet.pay(recipient, Amount(5_000), PaymentLabel { key, ..Default::default() }).await.unwrap();
+    let identity = PaymentIdentity::from_key(IdempotencyKey::from_text("Aou\u{302}t").unwrap().0);
+    let kind = PaymentKind::Transfer { recipient, amount: Amount(5_000) };
+    let payment = Payment { identity, reference: String::new(), kind };
+    wallet.execute_action(Action::Pay(payment.into())).await.unwrap();
     let repeat = user.run_wallet(&["send", "--file", &file, "--name", "Aou\u{302}t"]).await;
     assert_eq!(repeat["is_repeat"], true);
     user.expect_error(&["send", "--file", &file, "--name", "Ao\u{fb}t"], "form NFD").await;

@@ -1,4 +1,4 @@
-//! Withdrawal files while the history, the statement or a revocation is unavailable.
+//! Withdrawals that expire, or whose history, funds or operators are unavailable.
 
 use axum::Router;
 use axum::http::StatusCode;
@@ -20,30 +20,42 @@ async fn acquire_fixture() -> Fixture {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn row_that_cannot_be_compared_or_revoked_stays_unfinished_and_unpaid() {
+async fn expired_withdrawal_is_open_and_only_its_own_identifier_renews_it() {
     let fixture = acquire_fixture().await;
     let devnet = start_devnet(&fixture).await;
     check_exit_without_history(Case::create(&devnet, 0).await).await;
-    let (replaced, idle) = (Case::create(&devnet, 2).await, Case::create(&devnet, 3).await);
-    let arguments = ["withdraw", "5000", "--idempotency-key=a"];
-    tokio::join!(replaced.first.store_command(&arguments), idle.first.store_command(&arguments));
-    let forced = Case::create(&devnet, 4).await;
-    forced.first.store_command(&arguments).await;
-    check_revocation_without_funds(Case::create(&devnet, 1).await).await;
+    let case = Case::create(&devnet, 2).await;
+    let arguments =
+        ["withdraw", "5000", "--to", &case.derive_destination(0), "--idempotency-key=a"];
+    case.first.store_command(&arguments).await;
+    let [backup, second_backup] = ["backup", "second"].map(|name| case.first.create_copy(name));
+    let unfunded = Case::create(&devnet, 1).await;
+    store_withdrawal_without_funds(&unfunded).await;
+    import_blocks(&devnet, 2 * devnet.network.genesis.parameters.inclusion_timeout).await;
 
-    // Both have expired. A copy of the first may have failed, after which it was made under a new key.
-    replaced.second.run_wallet(&["withdraw", "5000", "--idempotency-key=b"]).await;
-    replaced.first.expect_error(&["resume"], "expired unexecuted").await;
-    forced.first.expect_error(&["exit"], "expired unexecuted").await;
-    assert_eq!(idle.first.run_wallet(&["resume"]).await["amount"], 5_000);
+    for device in [&case.first, &backup, &unfunded.first] {
+        let error = device.read_error(&["resume"]).await;
+        assert!(
+            error["state"] == "open" && error["message"].to_string().contains("expired"),
+            "{error}"
+        );
+    }
+    assert!(case.list_base_payments(0).await.is_empty());
+    // The first device renews it after the backups were made, and the account makes another payment.
+    case.first.store_command(&["resume", "a"]).await;
+    case.second.run_wallet(&["send", &case.derive_recipient(0).to_string(), "10"]).await;
+    assert_eq!(backup.read_error(&["resume"]).await["state"], "open");
+    assert_eq!(case.first.run_wallet(&["resume"]).await["amount"], 5_000);
+    for (device, arguments) in [(&backup, &["resume"][..]), (&second_backup, &arguments)] {
+        assert_eq!(device.run_wallet(arguments).await["is_repeat"], true);
+    }
+    assert_eq!(case.list_base_payments(0).await, [5_000]);
 }
 
 async fn check_exit_without_history(case: Case<'_>) {
-    let destination = case.derive_destination(0);
-    case.first.store_command(&["withdraw", &case.write_rows("destination", &[(0, 5_000)])]).await;
-    case.second
-        .run_wallet(&["withdraw", "5000", "--to", &destination, "--idempotency-key=a"])
-        .await;
+    let arguments = ["withdraw", &case.write_rows("destination", &[(0, 5_000)]), "--name=a"];
+    case.first.store_command(&arguments).await;
+    case.second.run_wallet(&arguments).await;
     case.wait_for_nodes().await;
     let router = Router::new().route(route::LIST_HISTORY.path, get(StatusCode::BAD_GATEWAY));
     let network = write_proxied_network(&case.first, router).await;
@@ -51,22 +63,24 @@ async fn check_exit_without_history(case: Case<'_>) {
     let arguments = [&exit[..], &[&network, "--timeout=5s"]].concat();
     let events = case.first.start_command(&arguments).wait_for_event("error").await;
     assert!(!events.contains(&"escalating".to_owned()), "{events:?}");
-
     case.first.run_wallet(&exit).await;
     assert_eq!(case.list_base_payments(0).await, [5_000]);
-    assert_eq!(case.list_base_payments(1).await, [STARTING_BALANCE - 7_100]);
+    assert_eq!(case.list_base_payments(1).await, [STARTING_BALANCE - 7_200]);
 }
 
-async fn check_revocation_without_funds(case: Case<'_>) {
-    let amount = (STARTING_BALANCE - 1_000).to_string();
-    case.first.store_command(&["withdraw", &case.write_rows("destination", &[(0, 5_000)])]).await;
-    case.second.run_wallet(&["withdraw", &amount, "--to", &case.derive_destination(0)]).await;
+/// Neither the withdrawal nor its cancellation has funds, so it stays open.
+async fn store_withdrawal_without_funds(case: &Case<'_>) {
+    case.first.store_command(&["withdraw", "5000", "--idempotency-key=a"]).await;
+    case.second.run_wallet(&["withdraw", "--all"]).await;
     case.wait_for_nodes().await;
-    case.first.expect_error(&["resume"], "not revoked yet").await;
-
-    import_blocks(case.devnet, 2 * case.devnet.network.genesis.parameters.inclusion_timeout).await;
-    case.first.expect_error(&["resume"], "was dropped").await;
-    assert_eq!(case.first.run_wallet(&["balance"]).await["unfinished"], json!([]));
+    let copy = case.first.create_copy("cancels");
+    for (device, arguments) in [(&case.first, &["resume"][..]), (&copy, &["cancel", "a"])] {
+        let error = device.read_error(arguments).await;
+        assert_eq!(
+            (&error["state"], &error["code"]),
+            (&json!("open"), &json!("insufficient_balance"))
+        );
+    }
 }
 
 /// Mines `block_count` final blocks, no faster than the watcher's log imports them.
@@ -84,14 +98,14 @@ async fn import_blocks(devnet: &Devnet, block_count: u32) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn file_without_a_key_is_compared_with_the_history_while_no_operator_is_left() {
+async fn key_of_an_exit_is_read_while_no_operator_is_left() {
     let fixture = acquire_fixture().await;
     let devnet = start_devnet(&fixture).await;
     let (resumed, exited) = (Case::create(&devnet, 0).await, Case::create(&devnet, 1).await);
     let terms = ["5000", "--to", &exited.derive_destination(0), "--idempotency-key=a"];
     let file = resumed.write_rows("destination", &[(0, 5_000)]);
     // A transfer takes each stored withdrawal's nonce.
-    for (case, arguments) in [(&resumed, &[file.as_str()][..]), (&exited, &terms)] {
+    for (case, arguments) in [(&resumed, &[file.as_str(), "--name=a"][..]), (&exited, &terms)] {
         case.first.store_command(&[&["withdraw"], arguments].concat()).await;
         case.second.run_wallet(&["send", &case.derive_recipient(0).to_string(), "10"]).await;
     }
@@ -111,7 +125,7 @@ async fn file_without_a_key_is_compared_with_the_history_while_no_operator_is_le
         .unwrap();
     exited.first.run_wallet(&exit).await;
     let file = exited.write_rows("destination", &[(0, 5_000)]);
-    let arguments = ["withdraw", &file, "--timeout=120s"];
-    exited.second.expect_error(&arguments, "which may be a row of this file").await;
+    let arguments = ["withdraw", &file, "--name=a", "--timeout=120s"];
+    assert_eq!(exited.second.run_wallet(&arguments).await["is_repeat"], true);
     assert_eq!(exited.list_base_payments(0).await, [5_000]);
 }

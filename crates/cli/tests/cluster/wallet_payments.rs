@@ -9,8 +9,8 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
 use tovana_client::Network;
-use tovana_harness::devnet::NodeId;
 use tovana_protocol::{Address, Role};
+use tovana_wallet::{Record, Store as _};
 
 use crate::support::{Fixture, sum_transfer_fees};
 use crate::wallet_user::{STARTING_BALANCE, User, derive_recipient, start_devnet};
@@ -44,52 +44,27 @@ async fn start_counting_relay(url: &str, connection_count: &Arc<AtomicUsize>) ->
 
 #[tokio::test(flavor = "multi_thread")]
 async fn network_record_decides_which_rows_are_paid() {
-    pay_on_two_devices(Fixture::acquire().await, &[&[]]).await;
-}
-
-/// Here `--name` is no idempotency key, so a new one does not prove that the payroll is new.
-#[tokio::test(flavor = "multi_thread")]
-async fn network_record_decides_which_rows_are_paid_in_era_1() {
-    pay_on_two_devices(Fixture::acquire_era_1().await, &[&[], &["--name", "january"]]).await;
-}
-
-/// A restored wallet must refuse a paid file with each of `refused_options`.
-async fn pay_on_two_devices(fixture: Fixture, refused_options: &[&[&str]]) {
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "original").await;
-    let january = write_payroll(&user, "jan/payroll.csv", &[(1, 100), (2, 200), (2, 200)]);
-    user.run_wallet(&["send", "--file", &january]).await;
-
+    let file = write_payroll(&user, "payroll.csv", &[(1, 100), (2, 200), (2, 200)]);
+    let january = ["send", "--file", &file, "--name=january"];
+    let paid = user.run_wallet(&january).await;
     let restored = User::restore_funded(&devnet, "restored").await;
-    restored.wait_for_balance("nonce", 3).await;
-    for &options in refused_options {
-        let arguments = [&["send", "--file", &january], options].concat();
-        restored.expect_error(&arguments, "already paid 3 of these 3 rows").await;
-    }
     let corrected = write_payroll(&user, "payroll (1).csv", &[(1, 101), (2, 200), (2, 200)]);
-    user.expect_error(&["send", "--file", &corrected], "already paid 2 of these 3 rows").await;
-    user.expect_error(&["send", "--file", &corrected, "--from-nonce=0"], "the amount 101").await;
-
-    // February is interrupted after one row, and finished on the other device.
-    let february = write_payroll(&user, "feb/payroll.csv", &[(1, 100), (2, 200), (2, 200), (3, 7)]);
-    user.expect_error(&["send", "--file", &february], "again, pass --from-nonce 3").await;
-    user.run_wallet(&["send", &derive_recipient(2).to_string(), "200"]).await;
-    for (payer, next_nonce, paid_count) in [(&restored, 4, 3), (&restored, 7, 0), (&user, 7, 0)] {
-        payer.wait_for_balance("nonce", next_nonce).await;
-        let result = payer.run_wallet(&["send", "--file", &february, "--from-nonce=3"]).await;
-        assert_eq!(result["paid_count"], paid_count);
+    for device in [&user, &restored] {
+        device.expect_error(&january[..3], "--file needs a --name").await;
+        let correction = ["send", "--file", &corrected, "--name=january"];
+        device.expect_error(&correction, "idempotency_key_reused").await;
+        let repeat = device.run_wallet(&january).await;
+        assert_eq!((&repeat["paid_count"], &repeat["rows"]), (&json!(0), &paid["rows"]));
     }
-    // The records are three accounts and the idempotency keys of both payrolls.
-    let fees = sum_transfer_fees(&devnet, 7, 5);
-    user.wait_for_balance("balance", STARTING_BALANCE - 1_007 - fees).await;
-
-    if devnet.config.era_2.is_some() {
-        // A new `--name` is a new idempotency key, so every row is paid again.
-        let result = restored.run_wallet(&["send", "--file", &january, "--name", "january"]).await;
-        assert_eq!(result["paid_count"], 3);
-        let fees = fees + sum_transfer_fees(&devnet, 3, 1);
-        user.wait_for_balance("balance", STARTING_BALANCE - 1_507 - fees).await;
-    }
+    // A new name is a new idempotency key, so every row is paid again.
+    let february = restored.run_wallet(&["send", "--file", &file, "--name=february"]).await;
+    assert_eq!(february["paid_count"], 3);
+    // The records are two accounts and the idempotency keys of both payrolls.
+    let fees = sum_transfer_fees(&devnet, 6, 4);
+    user.wait_for_balance("balance", STARTING_BALANCE - 1_000 - fees).await;
 
     let workbook = user.write_file("payroll.xlsx", "PK\u{3}\u{4}");
     user.expect_error(&["send", "--file", &workbook], "save the sheet as CSV").await;
@@ -103,7 +78,7 @@ async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
     let laptop = User::restore_funded(&devnet, "laptop").await;
     let server = User::restore_funded(&devnet, "server").await;
     let file = write_payroll(&server, "sorted.csv", &[(2, 5), (1, 5)]);
-    server.run_wallet(&["send", "--file", &file]).await;
+    server.run_wallet(&["send", "--file", &file, "--name=may"]).await;
 
     // The laptop was killed after it had saved its nonces.
     laptop.wait_for_balance("nonce", 2).await;
@@ -111,33 +86,10 @@ async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
         |index| json!({ "recipient": derive_recipient(index), "amount": 5, "nonce": index - 1 });
     let payroll = json!({ "name": "may", "entries": [build_entry(1), build_entry(2)] });
     laptop.write_record(&format!("payrolls/{}", sha256::Hash::hash(b"may")), payroll);
-    laptop.expect_error(&["resume"], "already paid 2 of these 2 rows").await;
-    laptop.run_wallet(&["send", "--file", &file, "--name=may", "--from-nonce=0"]).await;
-    // The third transfer records the name, and goes to the wallet itself.
-    laptop
-        .wait_for_balance("balance", STARTING_BALANCE - 10 - sum_transfer_fees(&devnet, 3, 4))
-        .await;
-    laptop.wait_for_balance("nonce", 3).await;
+    assert_eq!(laptop.run_wallet(&["resume"]).await["skipped_count"], 2);
+    let fees = sum_transfer_fees(&devnet, 2, 3);
+    laptop.wait_for_balance("balance", STARTING_BALANCE - 10 - fees).await;
     assert_eq!(laptop.run_wallet(&["balance"]).await["unfinished"], json!([]));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn row_that_a_name_has_adopted_is_not_paid_again() {
-    let fixture = Fixture::acquire().await;
-    let devnet = start_devnet(&fixture).await;
-    let server = User::restore_funded(&devnet, "server").await;
-    let laptop = User::restore_funded(&devnet, "laptop").await;
-    let file = write_payroll(&server, "may.csv", &[(1, 5)]);
-    server.run_wallet(&["send", "--file", &file]).await;
-    let repeat = ["send", "--file", &file, "--name=may", "--from-nonce=0"];
-    assert_eq!(server.run_wallet(&repeat).await["paid_count"], 0);
-
-    laptop.wait_for_balance("nonce", 2).await;
-    let recipient = derive_recipient(1).to_string();
-    laptop.expect_error(&["send", &recipient, "5", "--idempotency-key=may"], "key").await;
-    laptop
-        .wait_for_balance("balance", STARTING_BALANCE - 5 - sum_transfer_fees(&devnet, 2, 3))
-        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -151,28 +103,26 @@ async fn processes_that_share_a_directory_report_each_transfer_once() {
     assert_eq!(results.iter().map(|result| &result["id"]).collect::<HashSet<_>>().len(), 8);
 
     // This is what a process leaves if it is killed just after its report.
-    let entry = json!({ "recipient": recipient, "amount": 5, "nonce": results[0]["nonce"], "id": results[0]["id"] });
-    user.write_record("payrolls/transfer", json!({ "name": null, "entries": [entry] }));
-    user.expect_error(&send, "may have reported it").await;
-    assert_eq!(user.run_wallet(&["resume"]).await["is_repeat"], true);
+    let (store, id) = (user.open_store(), results[0]["payment_id"].as_str().unwrap());
+    let record = store.load_record(id).await.unwrap().unwrap();
+    let killed = User::restore_funded(&devnet, "killed").await;
+    killed.open_store().save_record(&Record { is_reported: false, ..record }).await.unwrap();
+    killed.expect_error(&send, "has not been reported").await;
+    assert_eq!(killed.run_wallet(&["resume"]).await["is_repeat"], true);
 
-    // A payroll must not take the nonce, and so the receipt, of an equal unfinished transfer.
-    let stopped = [NodeId::Operator(0), NodeId::Operator(1)];
-    stopped.iter().for_each(|&node| devnet.pause_node(node).unwrap());
-    user.expect_error(&["send", &recipient, "5", "--timeout=5s"], "is unfinished").await;
+    // A payroll must not take the receipt of an equal unfinished transfer.
+    user.store_command(&send).await;
     let payroll = write_payroll(&user, "payroll.csv", &[(1, 5)]);
-    user.expect_error(&["send", "--file", &payroll, "--name=may"], "an equal transfer").await;
-    stopped.iter().for_each(|&node| devnet.resume_node(node).unwrap());
+    assert_eq!(user.run_wallet(&["send", "--file", &payroll, "--name=may"]).await["nonce"], 8);
 
     // Writes that fail after the payment do not hide it.
-    let store = user.find_store_directory();
-    for name in ["account", "receipts"] {
-        std::fs::remove_dir_all(store.join(name)).unwrap();
-        std::os::unix::fs::symlink("missing", store.join(name)).unwrap();
+    for path in ["account", "receipts"].map(|name| user.find_store_directory().join(name)) {
+        std::fs::remove_dir_all(&path).unwrap();
+        std::os::unix::fs::symlink("missing", path).unwrap();
     }
-    assert_eq!(user.run_wallet(&send).await["nonce"], 8);
-    let fees = sum_transfer_fees(&devnet, 9, 1);
-    user.wait_for_balance("balance", STARTING_BALANCE - 45 - fees).await;
+    assert_eq!(user.run_wallet(&["resume"]).await["nonce"], 9);
+    let fees = sum_transfer_fees(&devnet, 10, 2);
+    user.wait_for_balance("balance", STARTING_BALANCE - 50 - fees).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,12 +12,12 @@ use tovana_base::{Congestion, Reorg};
 use tovana_client::api::batch::BatchEvent;
 use tovana_client::api::server::Json;
 use tovana_client::api::{Account, ApiError, ErrorCode, UnpaidWithdrawal, route};
-use tovana_client::{Client, Network, NodeEntry, PendingWithdrawal, Wallet};
+use tovana_client::{Client, Network, NodeEntry, Wallet};
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_keys::{BaseKey, ToBitcoin as _};
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{Amount, DepositPurpose, Role, SideHeight};
+use tovana_protocol::{Amount, DepositPurpose, Role, SideHeight, Withdrawal};
 
 use crate::dispute_steps::wait_for_final_import;
 use crate::support::{Fixture, get_fees, sum_transfer_fees};
@@ -39,6 +39,21 @@ async fn request_coin(devnet: &Devnet, amount: u64) {
     let coin = TxOut::to_key(open_wallet(devnet).get_base_key().get_output_key(), Amount(amount));
     devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await.unwrap();
     devnet.base_admin.mine_blocks(1).await.unwrap();
+}
+
+/// Signs a withdrawal to payee 1 for each of `amounts`, which no node receives.
+async fn sign_withdrawals(devnet: &Devnet, amounts: &[u64]) -> Vec<Withdrawal> {
+    let signer = User::restore_funded(devnet, "signer").await;
+    let rows = String::from_iter(amounts.iter().map(|it| format!("{},{it}\n", derive_payee(1))));
+    let file = signer.write_file("rows.csv", &format!("destination,amount\n{rows}"));
+    signer.store_command(&["withdraw", "--file", &file, "--name=signed"]).await;
+    let rows = signer.list_stored_withdrawals().await.into_iter();
+    rows.map(|row| row.state.get_attempt().unwrap().withdrawal.clone()).collect()
+}
+
+/// Returns a withdrawal without a key, as earlier releases store it.
+fn format_released_withdrawal(nonce: usize, withdrawal: &Withdrawal) -> serde_json::Value {
+    json!({ "nonce": nonce, "withdrawal": withdrawal, "signed_height": 1, "is_forced": false })
 }
 
 fn derive_payee(index: u8) -> bitcoin::Address {
@@ -110,28 +125,33 @@ async fn refused_transfer_with_no_identity_is_not_paid_again_in_era_1() {
     for option in ["--reference=1", "--idempotency-key=1"] {
         user.expect_error(&["send", &recipient, "5", option], "needs era 2").await;
     }
+    let file = write_payroll(&user, "may.csv", &[(1, 5), (2, 7)]);
+    user.expect_error(&["send", "--file", &file, "--name=may"], "tovana upgrade").await;
     execute_refused_transfer(&devnet, &user).await;
 }
 
 async fn execute_refused_transfer(devnet: &Devnet, user: &User) {
     let recipient = derive_recipient(1).to_string();
     let (stale_network, refused_batch) = start_stale_network(devnet, user).await;
+    let mut ids = Vec::new();
     for amount in ["5", "7"] {
-        user.expect_error(&["send", &recipient, amount, &stale_network], "false refusal").await;
+        let error = user.read_error(&["send", &recipient, amount, &stale_network]).await;
+        assert!(error["message"].as_str().unwrap().contains("false refusal"), "{error}");
+        assert_eq!(error["state"], "open");
+        ids.push(error["payment_id"].as_str().unwrap().to_owned());
     }
     let operator = devnet.connect_node(NodeId::Operator(0)).unwrap();
     let events = operator.submit_batch(refused_batch.get().unwrap().to_vec());
     events.try_collect::<Vec<_>>().await.unwrap();
     user.wait_for_balance("nonce", 1).await;
 
-    user.expect_error(&["send", &recipient, "5"], "has executed since").await;
-    let resumed = user.run_wallet(&["resume"]).await;
+    user.expect_error(&["send", &recipient, "5"], &ids[0]).await;
+    let resumed = user.run_wallet(&["resume", &ids[0]]).await;
     assert_eq!((&resumed["nonce"], &resumed["is_repeat"]), (&json!(0), &json!(true)));
-    assert_eq!(user.run_wallet(&["send", &recipient, "7"]).await["nonce"], 1);
+    assert_eq!(user.run_wallet(&["resume"]).await["nonce"], 1);
     assert_eq!(user.run_wallet(&["send", &recipient, "5"]).await["nonce"], 2);
 }
 
-/// A script passes this nonce as `--from-nonce`, and a stale one counts new rows as paid.
 #[tokio::test(flavor = "multi_thread")]
 async fn balance_never_shows_a_nonce_that_the_directory_has_used() {
     let fixture = Fixture::acquire().await;
@@ -139,7 +159,7 @@ async fn balance_never_shows_a_nonce_that_the_directory_has_used() {
     let user = User::restore_funded(&devnet, "user").await;
     user.run_wallet(&["send", &derive_recipient(1).to_string(), "5"]).await;
     let (stale_network, _) = start_stale_network(&devnet, &user).await;
-    assert_eq!(user.run_wallet(&["balance", &stale_network]).await["nonce"], 1);
+    assert_eq!(user.run_wallet(&["balance", "--allow-unproved", &stale_network]).await["nonce"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -147,16 +167,15 @@ async fn exit_is_paid_although_a_watcher_inflates_the_balance_and_invents_an_equ
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
-    let (mut wallet, key) = (open_wallet(&devnet), BaseKey::from_secret(&[1; 32]).get_output_key());
-    let pending = wallet.prepare_withdrawal(key, Amount(5_000), FEE).await.unwrap();
-    let unpaid = vec![UnpaidWithdrawal { nonce: 0, withdrawal: pending.withdrawal }];
+    let withdrawal = sign_withdrawals(&devnet, &[5_000]).await.remove(0);
+    let unpaid = vec![UnpaidWithdrawal { nonce: 0, withdrawal }];
     let (router, _) = build_lying_node(&devnet, (2 * STARTING_BALANCE, 0), unpaid);
     let api_url = start_server(router).await;
     let (mut network, role) = (devnet.network.clone(), Role::CosigningWatcher);
     let address = derive_recipient(2);
     network.nodes.insert(0, NodeEntry { address, role, api_url, p2p_address: None });
     let network = write_network(&user, &network);
-    user.expect_error(&["exit", "--to", &payee, &network], "pass the AMOUNT").await;
+    user.expect_error(&["exit", "--to", &payee, &network], "pass the amount").await;
     assert_eq!(user.run_wallet(&["exit", "5000", "--to", &payee, &network]).await["nonce"], 0);
 }
 
@@ -165,30 +184,26 @@ async fn row_that_a_forced_exit_paid_is_not_withdrawn_again() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
-    user.run_wallet(&["exit", "7000", "--to", &payee]).await;
-    user.wait_for_balance("nonce", 1).await;
+    let exit = user.run_wallet(&["exit", "7000", "--to", &payee]).await;
+    let key = format!("--idempotency-key={}", exit["payment_id"].as_str().unwrap());
     let file = user.write_file("file.csv", &format!("destination,amount\n{payee},7000\n"));
-    user.expect_error(&["withdraw", "--file", &file, "--from-nonce=0"], "forced exit").await;
-    user.expect_error(&["withdraw", "--file", &file], "forced exit").await;
-    user.run_wallet(&["withdraw", "--file", &file, "--from-nonce=1"]).await;
-
-    let file =
-        user.write_file("payroll.csv", &format!("recipient,amount\n{},5\n", derive_recipient(1)));
-    user.wait_for_balance("nonce", 2).await;
-    user.run_wallet(&["send", "--file", &file]).await;
-    // The records are one account and the idempotency keys of both files.
-    let fees = sum_transfer_fees(&devnet, 1, 3);
-    user.wait_for_balance("balance", STARTING_BALANCE - 16_005 - fees).await;
+    user.expect_error(&["withdraw", "--file", &file], "--file needs a --name").await;
+    for device in [&user, &User::restore_funded(&devnet, "restored").await] {
+        let repeat = device.run_wallet(&["withdraw", "--file", &file, &key]).await;
+        assert_eq!((&repeat["is_repeat"], &repeat["txid"]), (&json!(true), &exit["txid"]));
+    }
+    user.run_wallet(&["withdraw", "--file", &file, "--name=may"]).await;
+    let fees = sum_transfer_fees(&devnet, 0, 2);
+    user.wait_for_balance("balance", STARTING_BALANCE - 16_000 - fees).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn withdrawal_that_a_watcher_invented_does_not_lock_the_wallet() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
-    let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
-    let destination = wallet.get_base_key().get_output_key();
-    let pending = wallet.prepare_withdrawal(destination, Amount(5_000), FEE).await.unwrap();
-    let unpaid = vec![UnpaidWithdrawal { nonce: 0, withdrawal: pending.withdrawal }];
+    let (user, wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
+    let withdrawal = sign_withdrawals(&devnet, &[5_000]).await.remove(0);
+    let unpaid = vec![UnpaidWithdrawal { nonce: 0, withdrawal }];
     let is_followed = std::sync::Arc::new(tokio::sync::Notify::new());
     let notifier = is_followed.clone();
     let router = Router::new()
@@ -214,7 +229,7 @@ async fn withdrawal_that_a_watcher_invented_does_not_lock_the_wallet() {
         async || Ok(watcher.call(&route::GET_ACCOUNT, &[&address], &()).await?.nonce == 1);
     wait_until("the watcher has the transfer", TIMEOUT, has_transfer).await.unwrap();
     let payout = user.run_wallet(&["exit", &write_network(&user, &network)]).await;
-    assert_eq!(payout["amount"], STARTING_BALANCE - 1 - sum_transfer_fees(&devnet, 1, 1) - FEE.0);
+    assert_eq!(payout["amount"], STARTING_BALANCE - 1 - sum_transfer_fees(&devnet, 1, 2) - FEE.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -222,24 +237,23 @@ async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
-    let (destination, mut rows) = (wallet.get_base_key().get_output_key(), Vec::new());
-    for nonce in 0..3 {
-        let pending = wallet.prepare_withdrawal(destination, Amount(300_000), FEE).await.unwrap();
-        rows.push(PendingWithdrawal { nonce, ..pending });
-    }
+    let withdrawals = sign_withdrawals(&devnet, &[300_000; 3]).await;
+    let rows = Vec::from_iter(
+        withdrawals.iter().enumerate().map(|(nonce, it)| format_released_withdrawal(nonce, it)),
+    );
     user.write_record("withdrawals/0", json!(rows));
 
     // Another device takes the first nonce, and most of the balance.
     wallet.transfer(derive_recipient(1), Amount(900_000)).await.unwrap();
     user.wait_for_balance("nonce", 1).await;
-    assert_eq!(user.run_wallet(&["withdraw", "5000"]).await["nonce"], 1);
+    assert_eq!(user.run_wallet(&["withdraw", "5000", "--new"]).await["nonce"], 1);
     user.expect_error(&["resume"], "insufficient_balance").await;
 
     // Until its deadline, a posted copy of a row could execute with any nonce.
-    let unfinished = user.run_wallet(&["balance"]).await["unfinished"].take();
-    assert_eq!(unfinished, json!(vec!["withdrawal of 300000"; 3]));
-    let confirmations = devnet.network.genesis.parameters.confirmations;
-    let end_height = rows[2].withdrawal.connector_deadline.add_blocks(confirmations);
+    assert_eq!(user.list_stored_withdrawals().await.len(), 3);
+    // The wallet allows for a post from just before the deadline.
+    let inclusion_timeout = devnet.network.genesis.parameters.inclusion_timeout;
+    let end_height = withdrawals[2].connector_deadline.add_blocks(inclusion_timeout);
     // Checkpoints confirm between the steps. Forced progress would keep the rows unfinished.
     while devnet.base.get_tip_height().await.unwrap() < end_height {
         devnet.base_admin.mine_blocks(10).await.unwrap();
@@ -247,13 +261,14 @@ async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
     }
     wait_for_final_import(&devnet).await.unwrap();
     let expected_balance = user.run_wallet(&["balance"]).await["balance"].take();
-    let output = user.build_command(&["resume"]).output().await.unwrap();
-    let message = String::from_utf8_lossy(&output.stderr);
-    // The operators' refusal races the watcher's report of the expiry. Both are true and final.
-    let has_reason = message.contains("insufficient_balance")
-        || message.matches("expired unexecuted").count() == 3;
-    assert!(!output.status.success() && has_reason, "{message}");
-    serde_json::from_str::<serde_json::Value>(message.lines().last().unwrap()).unwrap();
+    // An expiry is no failure, so the user ends the rows.
+    let error = user.read_error(&["resume"]).await;
+    assert_eq!(error["state"], "open", "{error}");
+    let cancellation = user.run_wallet(&["cancel", error["payment_id"].as_str().unwrap()]).await;
+    assert_eq!(cancellation["cancelled_count"], 3);
+    let expected_balance =
+        json!(expected_balance.as_u64().unwrap() - sum_transfer_fees(&devnet, 1, 0));
+    user.wait_for_balance("balance", expected_balance.as_u64().unwrap()).await;
     let account = user.run_wallet(&["balance"]).await;
     assert_eq!((&account["unfinished"], &account["balance"]), (&json!([]), &expected_balance));
 }
@@ -276,7 +291,8 @@ async fn base_payments_do_not_replace_each_other() {
         json!({ "address": first.to_string(), "amount": 7_000, "fee": FEE, "transaction": transaction }),
     );
     user.run_wallet(&["send-base", &second.to_string(), "7000"]).await;
-    user.run_wallet(&["send-base", &first.to_string(), "7000"]).await;
+    user.expect_error(&["send-base", &first.to_string(), "7000"], "nothing was sent").await;
+    user.run_wallet(&["resume"]).await;
     for payee in [first, second] {
         assert_eq!(devnet.base.list_coins(&payee.script_pubkey()).await.unwrap().len(), 1);
     }
@@ -334,9 +350,9 @@ async fn stored_deposit_is_reported_once_or_else_cancelled() {
     };
     let (name, record, _) = certify_deposit().await;
     let mut repeat_flags = Vec::new();
-    for _ in 0..2 {
-        user.write_record(&name, record.clone());
-        repeat_flags.push(user.run_wallet(&["resume"]).await["is_repeat"] == true);
+    user.write_record(&name, record);
+    for device in [&user, &user.create_copy("backup")] {
+        repeat_flags.push(device.run_wallet(&["resume"]).await["is_repeat"] == true);
     }
 
     let (name, record, input) = certify_deposit().await;
@@ -344,9 +360,10 @@ async fn stored_deposit_is_reported_once_or_else_cancelled() {
     devnet.kill_nodes(&list_side_nodes(&devnet));
     let lifetime = wallet.get_client().get_parameters().certificate_lifetime;
     devnet.base_admin.mine_blocks(lifetime).await.unwrap();
-    user.expect_error(&["resume", "--timeout=1s"], "the deposit was not made").await;
+    user.expect_error(&["resume", "--timeout=1s"], "has failed").await;
     let is_cancelled = devnet.base.get_spend(input).await.unwrap().is_some();
-    assert_eq!((repeat_flags, is_cancelled), (vec![false, true], true));
+    // Either copy may be the second to report it.
+    assert_eq!((repeat_flags, is_cancelled), (vec![true, true], true));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -373,31 +390,31 @@ async fn default_fee_never_exceeds_the_amount() {
 async fn stored_withdrawal_is_forced_while_no_node_answers() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
-    let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
-    let destination = wallet.get_base_key().get_output_key();
-    let pending = wallet.prepare_withdrawal(destination, Amount(5_000), FEE).await.unwrap();
-    user.write_record("withdrawals/0", json!(pending));
+    let user = User::restore_funded(&devnet, "user").await;
+    let withdrawal = sign_withdrawals(&devnet, &[5_000]).await.remove(0);
+    user.write_record("withdrawals/0", format_released_withdrawal(0, &withdrawal));
     request_coin(&devnet, 90_000).await;
     devnet.kill_nodes(&list_side_nodes(&devnet));
     user.kill_at_event(&["exit", "--timeout=1s"], "posted").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn interrupted_payroll_without_a_name_is_finished_by_its_rows() {
+async fn interrupted_payroll_is_finished_by_its_rows_in_any_order() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     let file = write_payroll(&user, "may.csv", &[(1, 5), (2, 7)]);
     let paused = [NodeId::Operator(0), NodeId::Operator(1)];
     paused.iter().for_each(|&node| devnet.pause_node(node).unwrap());
-    user.expect_error(&["send", "--file", &file, "--timeout=5s"], "is unfinished").await;
+    user.expect_error(&["send", "--file", &file, "--name=may", "--timeout=5s"], "is unfinished")
+        .await;
     paused.iter().for_each(|&node| devnet.resume_node(node).unwrap());
     let sorted = write_payroll(&user, "may (1).csv", &[(2, 7), (1, 5)]);
-    user.run_wallet(&["send", "--file", &sorted]).await;
+    user.run_wallet(&["send", "--file", &sorted, "--name=may"]).await;
     // The records are two accounts and the payroll's idempotency key.
     let fees = sum_transfer_fees(&devnet, 2, 3);
     user.wait_for_balance("balance", STARTING_BALANCE - 12 - fees).await;
-    user.expect_error(&["send", "--file", &file], "again, pass --from-nonce 2").await;
+    assert_eq!(user.run_wallet(&["send", "--file", &file, "--name=may"]).await["paid_count"], 0);
 }
 
 /// Raises the base fee to 20,000, and stops mining.

@@ -12,14 +12,12 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tovana_client::api::route;
 use tovana_client::api::server::Json;
-use tovana_client::{Client, IdempotencyKey, KeyedPayer, Network, PayrollEntry, Wallet};
+use tovana_client::{Client, Network};
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::wait_until;
 use tovana_keys::{BaseKey, Keys, ToBitcoin as _, format_base_address};
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{
-    Action, Address, Amount, Digest, Payment, PaymentIdentity, PaymentKind, SecretKey,
-};
+use tovana_protocol::{Address, Amount, SecretKey};
 
 use crate::support::Fixture;
 use crate::wallet_recovery::{start_server, write_network};
@@ -36,7 +34,8 @@ pub struct Case<'a> {
 pub async fn start_devnet(fixture: &Fixture) -> Devnet {
     let block_interval = Some(std::time::Duration::from_millis(200));
     let (account_count, starting_balance) = (16, Amount(STARTING_BALANCE));
-    let config = fixture.options.build_devnet_config();
+    let config =
+        DevnetConfig { has_challenging_operators: false, ..fixture.options.build_devnet_config() };
     Devnet::start(DevnetConfig { block_interval, account_count, starting_balance, ..config })
         .await
         .unwrap()
@@ -121,11 +120,7 @@ impl<'a> Case<'a> {
         self.first.run_wallet(&["balance"]).await["unfinished"].take()
     }
 
-    async fn find_stored_name(&self) -> String {
-        self.list_unfinished().await[0].as_str().unwrap().split('"').nth(1).unwrap().to_owned()
-    }
-
-    async fn request_coin(&self, amount: u64) {
+    pub async fn request_coin(&self, amount: u64) {
         let keys = self.devnet.config.get_accounts().derive_account_keys(self.account_index.into());
         let coin = TxOut::to_key(keys.get_descriptor_key().get_output_key(), Amount(amount));
         self.devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await.unwrap();
@@ -154,162 +149,75 @@ async fn each_payroll_row_is_paid_once_whatever_options_and_devices_finish_it() 
     let devnet = start_devnet(&fixture).await;
     run_cases!(
         &devnet,
-        check_corrected_payroll,
         check_payroll_finished_elsewhere,
-        check_name_with_from_nonce,
-        check_advice_after_equal_payment,
         check_unfunded_payroll,
         check_keyed_transfer,
-        check_conflict_after_timeout,
         check_rows_that_differ_in_references,
-        check_payroll_replaced_by_prefix,
         check_concurrent_reports,
         check_payroll_of_older_wallet,
         check_expired_key,
-        check_cancel_after_unnamed_payment,
         check_required_amount,
-        check_partly_adopted_payroll,
         check_copied_directory,
     );
-}
-
-async fn check_cancel_after_unnamed_payment(case: Case<'_>) {
-    let [paid, unpaid] = [0, 1].map(|index| case.derive_recipient(index).to_string());
-    case.second.run_wallet(&["send", &unpaid, "20"]).await;
-    case.wait_for_nodes().await;
-    let file = case.write_rows("recipient", &[(0, 10), (1, 20)]);
-    case.first.store_command(&["send", &file, "--name=may"]).await;
-    case.second.run_wallet(&["send", &paid, "10"]).await;
-    let client = Client::new(case.devnet.network.clone()).unwrap();
-    let mut totals = client.read_agreed(&route::GET_TOTALS, &[], &(), 1).await.unwrap();
-    totals.forced_import_count = 1;
-    let router = Router::new().route(route::GET_TOTALS.path, get(async move || Json(totals)));
-    let network = write_proxied_network(&case.first, router).await;
-    case.first.expect_error(&["cancel", "may", &network], "until forced progress ends").await;
-    let result = case.first.run_wallet(&["cancel", "may"]).await;
-    assert_eq!([&result["cancelled_count"], &result["matched_count"]], [1, 1]);
-    assert_eq!((&result["rows"][0]["nonce"], &result["rows"][1]["id"]), (&json!(1), &Value::Null));
-}
-
-async fn check_partly_adopted_payroll(case: Case<'_>) {
-    let file = case.write_rows("recipient", &[(0, 10), (1, 20)]);
-    let recipient = case.derive_recipient(0).to_string();
-    case.first.run_wallet(&["send", &recipient, "10", "--idempotency-key=7"]).await;
-    case.wait_for_nodes().await;
-    let adoption = ["send", &file, "--name=may", "--from-nonce=0"];
-    assert_eq!(case.second.run_wallet(&adoption).await["paid_count"], 1);
-    case.wait_for_nodes().await;
-    for device in [&case.first, &case.restore_wallet("third").await] {
-        device.expect_error(&adoption[..3], "with the same options").await;
-        assert_eq!(device.run_wallet(&adoption).await["paid_count"], 0);
-    }
-    assert_eq!(case.list_balances(2).await, [10, 20]);
-    case.first.wait_for_balance("nonce", 3).await;
 }
 
 /// The stored work is restored from a backup after it has ended.
 async fn check_copied_directory(case: Case<'_>) {
     let [recipient, other] = [0, 1].map(|index| case.derive_recipient(index).to_string());
-    case.first.store_command(&["send", &recipient, "10"]).await;
-    let restore_backup = case.create_backup(None);
+    let send = ["send", &recipient, "10"];
+    case.first.store_command(&send).await;
+    let backup = case.first.create_copy("backup");
     case.second.run_wallet(&["send", &other, "20"]).await;
     let id = case.first.run_wallet(&["resume"]).await["id"].take();
-    restore_backup();
-    assert_eq!(case.first.run_wallet(&["resume"]).await["id"], id);
+    assert!(backup.start_command(&send).wait_for_refusal().await);
+    let repeat = backup.run_wallet(&["resume"]).await;
+    assert_eq!((&repeat["id"], &repeat["is_repeat"]), (&id, &json!(true)));
 
     let payroll = ["send", &case.write_rows("recipient", &[(2, 30)]), "--name=may"];
     case.first.store_command(&payroll).await;
-    let restore_backup = case.create_backup(Some("may"));
+    let backup = case.first.create_copy("second");
     case.first.run_wallet(&["cancel", "may"]).await;
-    restore_backup();
-    case.first.expect_error(&["resume"], "has cancelled these payments").await;
-    case.first.run_wallet(&["cancel", "may"]).await;
+    backup.expect_error(&["resume"], "it was cancelled").await;
+    case.second.expect_error(&payroll, "it was cancelled").await;
     assert_eq!(case.list_balances(3).await, [10, 20, 0]);
-    assert_eq!(case.first.run_wallet(&payroll).await["paid_count"], 1);
+    assert_eq!(backup.run_wallet(&[payroll[0], payroll[1], "--name=may-2"]).await["paid_count"], 1);
 }
 
 async fn check_required_amount(case: Case<'_>) {
     let arguments = ["send", &case.derive_recipient(0).to_string(), "2000000"];
     case.first.expect_error(&arguments, "below the required 2000110").await;
 
-    // The balance covers the unpaid row and two records, but not the fee of the name's marker.
+    // The balance covers the rows, their fees and a new account, but not the name's record.
     case.first.run_wallet(&[arguments[0], arguments[1], "10"]).await;
     case.wait_for_nodes().await;
     let balance = STARTING_BALANCE - 120;
     let [unfunded, funded] =
-        [210, 220].map(|fee| case.write_rows("recipient", &[(0, 10), (1, balance - fee)]));
-    let build_arguments = |file| ["send", file, "--name=may", "--from-nonce=0"];
+        [220, 230].map(|rest| case.write_rows("recipient", &[(0, 10), (1, balance - rest)]));
+    let build_arguments = |file| ["send", file, "--name=may"];
     let expected = format!("balance {balance} is below the required {}", balance + 10);
     case.first.expect_error(&build_arguments(&unfunded), &expected).await;
     case.first.run_wallet(&build_arguments(&funded)).await;
     case.first.wait_for_balance("balance", 0).await;
 }
 
-async fn check_corrected_payroll(case: Case<'_>) {
-    let original = case.write_rows("recipient", &[(0, 10), (1, 20)]);
-    let corrected = case.write_rows("recipient", &[(0, 10), (1, 25)]);
-    case.first.store_command(&["send", &original]).await;
-    for arguments in [["send", &corrected, "--yes"], ["send", &original, "--reference=June"]] {
-        case.first.expect_error(&arguments, "If this file is its corrected version").await;
-    }
-    case.first.run_wallet(&["send", &corrected, "--name", &case.find_stored_name().await]).await;
-    case.first.run_wallet(&["resume"]).await;
-
-    // The correction is paid on another device.
-    case.first.store_command(&["send", &case.write_rows("recipient", &[(2, 30)])]).await;
-    case.wait_for_nodes().await;
-    case.second.run_wallet(&["send", &case.write_rows("recipient", &[(2, 35)])]).await;
-    case.wait_for_nodes().await;
-    case.first.expect_error(&["resume"], "may be a corrected version").await;
-    assert_eq!(case.list_balances(3).await, [10, 25, 35]);
-}
-
 async fn check_payroll_finished_elsewhere(case: Case<'_>) {
-    for (index, option) in [(0, "--yes"), (1, "--name=may")] {
-        let file = case.write_rows("recipient", &[(index, 10)]);
-        case.first.store_command(&["send", &file, option]).await;
-        case.second.run_wallet(&["send", &case.derive_recipient(2).to_string(), "1"]).await;
-        let from_nonce = format!("--from-nonce={}", 2 * index + 1);
-        case.second.run_wallet(&["send", &file, &from_nonce]).await;
-        case.wait_for_nodes().await;
-        for arguments in [&["resume"][..], &["send", &file, option]] {
-            case.first.expect_error(arguments, "already paid 1 of these 1 rows").await;
-        }
-        let name = case.find_stored_name().await;
-        let result = case.first.run_wallet(&["send", &file, "--name", &name, &from_nonce]).await;
-        assert_eq!((&result["is_repeat"], case.list_unfinished().await), (&json!(true), json!([])));
-    }
-    case.wait_for_nodes().await;
-    let arguments = ["send", &case.write_rows("recipient", &[(1, 10)]), "--name=may"];
-    case.restore_wallet("third").await.expect_error(&arguments, "already paid 1 of these").await;
-    assert_eq!(case.list_balances(2).await, [10, 10]);
-}
-
-async fn check_rows_that_differ_in_references(case: Case<'_>) {
-    let (recipient, mut rows) = (case.derive_recipient(0), String::new());
-    for nonce in 0..2 {
-        rows = format!("{recipient},10,INV-{nonce}\n{rows}");
-        let file = case.first.write_file("invoices.csv", &format!("recipient,amount,id\n{rows}"));
-        let arguments = ["send", "--file", &file, "--reference-column=id", "--from-nonce=0"];
-        assert_eq!(case.first.run_wallet(&arguments).await["rows"][0]["nonce"], nonce);
-    }
-}
-
-async fn check_name_with_from_nonce(case: Case<'_>) {
     let file = case.write_rows("recipient", &[(0, 10), (1, 20)]);
-    case.first.run_wallet(&["send", &file, "--name=may", "--from-nonce=0"]).await;
+    case.first.store_command(&["send", &file, "--name=may"]).await;
+    case.second.run_wallet(&["send", &case.derive_recipient(2).to_string(), "1"]).await;
     case.second.run_wallet(&["send", &file, "--idempotency-key=may"]).await;
+    let result = case.first.run_wallet(&["resume"]).await;
+    assert_eq!((&result["is_repeat"], case.list_unfinished().await), (&json!(true), json!([])));
     assert_eq!(case.list_balances(2).await, [10, 20]);
 }
 
-async fn check_advice_after_equal_payment(case: Case<'_>) {
-    case.first.run_wallet(&["send", &case.write_rows("recipient", &[(0, 10), (1, 20)])]).await;
-    case.first.run_wallet(&["send", &case.derive_recipient(1).to_string(), "20"]).await;
-    let extended = case.write_rows("recipient", &[(0, 10), (1, 20), (2, 30)]);
-    case.first.expect_error(&["send", &extended], "also have other payments").await;
-    let corrected = case.write_rows("recipient", &[(2, 31), (3, 40), (4, 50)]);
-    case.first.run_wallet(&["send", &case.write_rows("recipient", &[(2, 30), (3, 40)])]).await;
-    case.first.expect_error(&["send", &corrected], "also have other payments").await;
+async fn check_rows_that_differ_in_references(case: Case<'_>) {
+    let recipient = case.derive_recipient(0);
+    for (device, [first, second]) in [(&case.first, [0, 1]), (&case.second, [1, 0])] {
+        let rows = format!("{recipient},10,INV-{first}\n{recipient},10,INV-{second}\n");
+        let file = device.write_file("invoices.csv", &format!("recipient,amount,id\n{rows}"));
+        let arguments = ["send", "--file", &file, "--reference-column=id", "--name=may"];
+        assert_eq!(device.run_wallet(&arguments).await["rows"][0]["nonce"], first);
+    }
 }
 
 /// The payroll stays stored, and stops no other payment.
@@ -321,55 +229,21 @@ async fn check_unfunded_payroll(case: Case<'_>) {
     case.first.store_command(&["send", &eva, "100"]).await;
     case.wait_for_nodes().await;
     case.first.expect_error(&["resume"], "insufficient_balance").await;
-    assert_eq!(case.list_unfinished().await, json!(["payroll \"may\""]));
+    assert_eq!(case.first.list_unfinished_ids().await, ["may"]);
     assert_eq!(case.list_balances(3).await, [0, 900_000, 100]);
     assert_eq!(case.first.run_wallet(&["cancel", "may"]).await["cancelled_count"], 1);
     assert_eq!(case.list_unfinished().await, json!([]));
 }
 
-/// A node submits the interrupted command's second row after the replacement is paid.
-async fn check_payroll_replaced_by_prefix(case: Case<'_>) {
-    let [original, reduced] =
-        [&[(0, 10), (1, 10)][..], &[(0, 10)]].map(|rows| case.write_rows("recipient", rows));
-    case.first.store_command(&["send", &original, "--name=may"]).await;
-    case.first.run_wallet(&["send", &reduced, "--name=may"]).await;
-    let key = IdempotencyKey::from_text("may").unwrap().0;
-    let build_row = |index, previous| Payment {
-        identity: PaymentIdentity::Key { key, previous },
-        reference: String::new(),
-        kind: PaymentKind::Transfer { recipient: case.derive_recipient(index), amount: Amount(10) },
-    };
-    let removed = build_row(1, build_row(0, Digest::ZERO).compute_chain_digest());
-    let mut wallet =
-        Wallet::new(Client::new(case.devnet.network.clone()).unwrap(), case.get_keys());
-    wallet.submit_action(&wallet.sign_action(1, Action::Pay(removed.into()))).await.ok();
-    assert_eq!(
-        (case.list_unfinished().await, case.list_balances(2).await),
-        (json!([]), vec![10, 0])
-    );
-}
-
 async fn check_keyed_transfer(case: Case<'_>) {
     let recipient = case.derive_recipient(0).to_string();
     case.first.store_command(&["send", &recipient, "10", "--idempotency-key=7"]).await;
-    assert_eq!(case.list_unfinished().await, json!([format!("transfer of 10 to {recipient}")]));
+    assert_eq!(
+        case.list_unfinished().await,
+        json!([format!("transfer \"7\" of 10 to {recipient}")])
+    );
     assert_eq!(case.first.run_wallet(&["resume"]).await["amount"], 10);
     assert_eq!((case.list_unfinished().await, case.list_balances(1).await), (json!([]), vec![10]));
-}
-
-/// Another process pays the row after this one's read, which has taken the whole timeout.
-async fn check_conflict_after_timeout(case: Case<'_>) {
-    let client = Client::new(case.devnet.network.clone()).unwrap();
-    let mut wallet = Wallet::new(client.clone(), case.get_keys());
-    let mut entries = [PayrollEntry::new(case.derive_recipient(0), Amount(10))];
-    let mut payer = KeyedPayer::new(IdempotencyKey::from_text("may").unwrap());
-    payer.read_progress(&mut wallet, &mut entries).await.unwrap();
-    let arguments = ["send", &case.write_rows("recipient", &[(0, 10)]), "--name=may"];
-    tokio::join!(case.first.run_wallet(&arguments), tokio::time::sleep(client.get_timeout()));
-    assert!(!payer.pay_entries(&mut wallet, &mut entries, |_| {}).await.unwrap());
-    case.wait_for_nodes().await;
-    payer.read_progress(&mut wallet, &mut entries).await.unwrap();
-    assert!(payer.pay_entries(&mut wallet, &mut entries, |_| {}).await.unwrap());
 }
 
 async fn check_concurrent_reports(case: Case<'_>) {
@@ -389,10 +263,12 @@ async fn check_expired_key(case: Case<'_>) {
     }
     case.wait_for_nodes().await;
     let network = start_network_without_keys(&case.first).await;
-    let results = case.first.list_results(&["resume", &network]).await;
-    assert!(results.len() == 2 && results.iter().all(|it| it["is_repeat"] == true), "{results:?}");
+    assert_eq!(case.first.read_error(&["resume", &network, "--timeout=3s"]).await["state"], "open");
     let repeat = ["send", &file, "--name=may", "--dry-run", &network];
     assert_eq!(case.second.run_wallet(&repeat).await["unpaid_count"], 0);
+    let results = case.first.list_results(&["resume"]).await;
+    assert!(results.len() == 2 && results.iter().all(|it| it["is_repeat"] == true), "{results:?}");
+    assert_eq!(case.list_balances(2).await, [10, 20]);
     assert_eq!(case.list_unfinished().await, json!([]));
 }
 
@@ -447,23 +323,20 @@ async fn each_base_payment_is_made_once_whatever_options_and_devices_finish_it()
     let devnet = start_devnet(&fixture).await;
     run_cases!(
         &devnet,
-        check_from_nonce_on_two_devices,
+        check_name_on_two_devices,
         check_row_removed_from_stored_file,
         check_row_removed_on_another_device,
         check_added_and_replaced_rows,
-        check_row_corrected_on_another_device,
         check_key_used_by_exit,
         check_key_of_file_and_single_withdrawal,
-        check_file_after_exit,
         check_parallel_deposits,
     );
-    check_lost_nonce(Case::create(&devnet, 13).await).await;
     check_repeat_during_resume(Case::create(&devnet, 14).await).await;
     check_posted_exit(Case::create(&devnet, 15).await).await;
 }
 
-async fn check_from_nonce_on_two_devices(case: Case<'_>) {
-    let arguments = ["withdraw", &case.write_rows("destination", &[(0, 5_000)]), "--from-nonce=0"];
+async fn check_name_on_two_devices(case: Case<'_>) {
+    let arguments = ["withdraw", &case.write_rows("destination", &[(0, 5_000)]), "--name=may"];
     case.first.store_command(&arguments).await;
     case.second.run_wallet(&arguments).await;
     assert_eq!(case.first.run_wallet(&arguments).await["is_repeat"], true);
@@ -494,21 +367,6 @@ async fn check_row_removed_on_another_device(case: Case<'_>) {
     assert_eq!(case.list_base_payments(0).await, [5_000]);
 }
 
-async fn check_row_corrected_on_another_device(case: Case<'_>) {
-    for (option, original, corrected) in
-        [("--idempotency-key=may", (0, 5_000), (1, 5_000)), ("--yes", (2, 5_000), (2, 6_000))]
-    {
-        let [original, corrected] =
-            [original, corrected].map(|it| case.write_rows("destination", &[it]));
-        case.first.store_command(&["withdraw", &original, option]).await;
-        case.second.run_wallet(&["withdraw", &corrected, option]).await;
-        case.wait_for_nodes().await;
-        case.first.expect_error(&["resume"], "was dropped").await;
-    }
-    let payments = join_all((0..3).map(|index| case.list_base_payments(index))).await;
-    assert_eq!(payments, [vec![], vec![5_000], vec![6_000]]);
-}
-
 async fn check_key_used_by_exit(case: Case<'_>) {
     let write_row = |index| case.write_rows("destination", &[(index, 5_000)]);
     let (may, june) = ("--idempotency-key=may", "--idempotency-key=june");
@@ -526,14 +384,15 @@ async fn check_key_used_by_exit(case: Case<'_>) {
 
 async fn check_added_and_replaced_rows(case: Case<'_>) {
     let key = "--idempotency-key=may";
-    for rows in [&[(0, 5_000)][..], &[(0, 5_000), (0, 3_000)]] {
-        case.first.list_results(&["withdraw", &case.write_rows("destination", rows), key]).await;
-    }
+    let [original, extended] = [&[(0, 5_000)][..], &[(0, 5_000), (0, 3_000)]]
+        .map(|rows| case.write_rows("destination", rows));
+    case.first.run_wallet(&["withdraw", &original, key]).await;
+    case.first.expect_error(&["withdraw", &extended, key], "idempotency_key_reused").await;
     let replaced = case.write_rows("destination", &[(1, 5_000)]);
     case.second.expect_error(&["withdraw", &replaced, key], "idempotency_key_reused").await;
     let single = ["withdraw", "5000", "--to", &case.derive_destination(1), key];
     case.second.expect_error(&single, "idempotency_key_reused").await;
-    assert_eq!(case.list_base_payments(0).await, [3_000, 5_000]);
+    assert_eq!(case.list_base_payments(0).await, [5_000]);
 }
 
 async fn check_key_of_file_and_single_withdrawal(case: Case<'_>) {
@@ -550,42 +409,10 @@ async fn check_key_of_file_and_single_withdrawal(case: Case<'_>) {
     }
 }
 
-/// The exit is between two transfers, and so inside a page of the history.
-async fn check_file_after_exit(case: Case<'_>) {
-    let transfer = ["send", &case.derive_recipient(0).to_string(), "1"];
-    case.first.run_wallet(&transfer).await;
-    case.wait_for_nodes().await;
-    case.first.run_wallet(&["exit", "5000", "--to", &case.derive_destination(0)]).await;
-    case.first.run_wallet(&transfer).await;
-    let file = case.write_rows("destination", &[(0, 5_000)]);
-    for option in ["--yes", "--from-nonce=1"] {
-        case.second.expect_error(&["withdraw", &file, option], "a forced exit with nonce 1").await;
-    }
-    case.second.run_wallet(&["withdraw", &case.write_rows("destination", &[(1, 5_000)])]).await;
-}
-
 async fn check_parallel_deposits(case: Case<'_>) {
     case.request_coin(500_000).await;
     let deposit = async |amount| case.first.run_wallet(&["deposit", amount]).await;
     join_all(["50000", "51000", "52000"].map(deposit)).await;
-}
-
-/// A withdrawal that loses its nonce gets no new one if the caller finds a repeat.
-async fn check_lost_nonce(case: Case<'_>) {
-    let keys = case.devnet.config.get_accounts().derive_account_keys(case.account_index.into());
-    let mut wallet = Wallet::new(Client::new(case.devnet.network.clone()).unwrap(), keys);
-    let (admin, destination) = (&case.devnet.base_admin, wallet.get_base_key().get_output_key());
-    let mut pending =
-        wallet.prepare_withdrawal(destination, Amount(5_000), Amount(1_000)).await.unwrap();
-    admin.set_block_interval(None).await.unwrap();
-    pending.signed_height = wallet.get_client().get_base_tip().await.unwrap();
-    wallet.transfer(case.derive_recipient(0), Amount(1)).await.unwrap();
-    let withdrawals = [pending];
-    let results = wallet.follow_withdrawals_unless(&withdrawals, |_, _| {}, || async { true });
-    assert!(tokio::time::timeout(TIMEOUT, results).await.unwrap().is_none());
-    case.wait_for_nodes().await;
-    assert_eq!(wallet.refresh_account().await.unwrap().nonce, 1);
-    admin.set_block_interval(case.devnet.config.block_interval).await.unwrap();
 }
 
 /// No base block is mined while `resume` runs.
@@ -597,7 +424,6 @@ async fn check_repeat_during_resume(case: Case<'_>) {
     case.first.store_command(&withdraw).await;
     admin.set_block_interval(None).await.unwrap();
     case.first.kill_at_event(&send_base, "confirmed").await;
-    check_queued_base_payment(&case, &send_base).await;
     let mut resume = case.first.start_command(&["resume"]);
     let events = resume.wait_for_event("acknowledged").await;
     if !events.contains(&"confirmed".to_owned()) {
@@ -611,52 +437,14 @@ async fn check_repeat_during_resume(case: Case<'_>) {
     assert_eq!(case.list_base_payments(0).await, [5_000, 7_000]);
 }
 
-/// The interrupted payment's record appears while an equal command waits for the store's lock.
-async fn check_queued_base_payment(case: &Case<'_>, arguments: &[&str]) {
-    let [lock_path, records, hidden] =
-        ["lock", "base-payments", "hidden"].map(|it| case.first.find_store_directory().join(it));
-    let lock = std::fs::File::open(lock_path).unwrap();
-    lock.lock().unwrap();
-    std::fs::rename(&records, &hidden).unwrap();
-    let mut command = case.first.start_command(arguments);
-    command.wait_for_event("waiting_for_lock").await;
-    std::fs::rename(&hidden, &records).unwrap();
-    drop(lock);
-    assert!(command.wait_for_refusal().await);
-}
-
 /// No ledger shows the exit, because the operators are gone and forced progress has not started.
 async fn check_posted_exit(case: Case<'_>) {
     case.devnet.kill_nodes(&case.devnet.list_operators());
-    let exit = ["exit", "5000", "--to", &case.derive_destination(0)];
-    case.first.kill_at_event(&exit, "posted").await;
+    case.first.kill_at_event(&["exit", "5000"], "posted").await;
     case.devnet.base_admin.set_block_interval(None).await.unwrap();
-    assert!(case.second.start_command(&exit).wait_for_refusal().await);
-}
-
-/// In era 1, equal rows with one nonce are one operation.
-#[tokio::test(flavor = "multi_thread")]
-async fn resume_gives_equal_rows_of_two_payrolls_their_own_nonces() {
-    let fixture = Fixture::acquire_era_1().await;
-    let devnet = start_devnet(&fixture).await;
-    let case = Case::create(&devnet, 0).await;
-    let mut names = ["january", "february"].map(|name| (sha256::Hash::hash(name.as_bytes()), name));
-    names.sort_by_key(|(digest, _)| digest.to_string());
-    for ((digest, name), nonce) in names.into_iter().zip([None, Some(0)]) {
-        let entry = json!({ "recipient": case.derive_recipient(0), "amount": 10, "nonce": nonce });
-        let payroll = json!({ "name": name, "entries": [entry] });
-        case.first.write_record(&format!("payrolls/{digest}"), payroll);
-    }
-    assert_eq!(case.first.list_results(&["resume"]).await.len(), 2);
-    assert_eq!(case.list_balances(1).await, [20]);
-
-    // Each signed row of era 1 needs only its nonce, so a cancellation uses all of them.
-    let file = case.write_rows("recipient", &[(1, 30), (2, 40)]);
-    case.first.store_command(&["send", &file, "--name=march"]).await;
-    assert_eq!(case.first.run_wallet(&["cancel", "march"]).await["cancelled_count"], 2);
-    case.first.wait_for_balance("nonce", 4).await;
-    assert_eq!(
-        (case.list_unfinished().await, case.list_balances(3).await),
-        (json!([]), vec![20, 0, 0])
-    );
+    let is_listed = async || {
+        Ok(case.second.run_wallet(&["balance", "--allow-unproved"]).await["unfinished"]
+            == json!(["withdrawal of 5000"]))
+    };
+    wait_until("the second device lists the exit", TIMEOUT, is_listed).await.unwrap();
 }

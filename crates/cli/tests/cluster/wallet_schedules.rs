@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 use std::process::Output;
 
 use futures::future::join_all;
-use rand::seq::{IndexedRandom as _, SliceRandom as _};
+use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use tovana_client::PendingWithdrawal;
 use tovana_keys::ToBitcoin as _;
+use tovana_protocol::Connector;
+use tovana_wallet::Row;
 
 use crate::support::Fixture;
 use crate::wallet_link::Interruption;
@@ -25,8 +26,7 @@ const OPEN_FILE_COUNT: usize = 2;
 struct Intent {
     payees: Vec<u8>,
     is_file: bool,
-    /// The options with which the user may run it, all of which mean the same payments.
-    option_lists: Vec<Vec<String>>,
+    key_option: String,
 }
 
 struct Schedule<'a> {
@@ -40,21 +40,21 @@ struct Schedule<'a> {
     /// The payees of commands that did not say that nothing was sent.
     attempted: BTreeSet<u8>,
     /// Each withdrawal that a device has stored. A node may have received it, and post it later.
-    signatures: Vec<PendingWithdrawal>,
+    signatures: Vec<Row>,
     /// Those that were unfinished when their device was lost.
-    lost_signatures: Vec<PendingWithdrawal>,
+    lost_signatures: Vec<Row>,
     log: Vec<String>,
 }
 
 impl Schedule<'_> {
     async fn run_steps(mut self, step_count: usize) -> Self {
-        self.add_intent().await;
+        self.add_intent();
         for step in 0..step_count {
             match self.rng.random_range(0..12) {
-                0 | 1 => self.add_intent().await,
+                0 | 1 => self.add_intent(),
                 2 => {
                     self.log.push("restore the second device".to_owned());
-                    self.lost_signatures.extend(self.case.second.list_stored_withdrawals());
+                    self.lost_signatures.extend(self.case.second.list_stored_withdrawals().await);
                     self.case.second = self.case.restore_wallet(&format!("step-{step}")).await;
                 }
                 3 | 4 => {
@@ -74,19 +74,20 @@ impl Schedule<'_> {
     /// A withdrawal that its device has ended must not execute, and no other may pay a row again.
     async fn check_signatures(&self) {
         let mut unfinished = self.lost_signatures.clone();
-        unfinished
-            .extend([true, false].map(|it| self.get_device(it).list_stored_withdrawals()).concat());
-        let ended = self.signatures.iter().filter(|pending| {
-            unfinished.iter().all(|it| it.withdrawal.connector != pending.withdrawal.connector)
-        });
-        let check_ended = async |pending: &PendingWithdrawal| {
-            let connector = pending.withdrawal.connector.outpoint.to_bitcoin();
+        for is_first in [true, false] {
+            unfinished.extend(self.get_device(is_first).list_stored_withdrawals().await);
+        }
+        let is_ended =
+            |row: &&Row| unfinished.iter().all(|it| get_connector(it) != get_connector(row));
+        for row in self.signatures.iter().filter(is_ended) {
+            let connector = get_connector(row).outpoint.to_bitcoin();
             let is_paid = self.case.devnet.base.get_spend(connector).await.unwrap().is_some();
-            let is_paid_late = !is_paid && self.case.post_withdrawal(pending.clone()).await;
-            assert!(!is_paid_late, "{pending:?} is paid after its end:\n{}", self.log.join("\n"));
-        };
-        join_all(ended.map(check_ended)).await;
-        join_all(unfinished.into_iter().map(|pending| self.case.post_withdrawal(pending))).await;
+            let is_paid_late = !is_paid && self.case.submit_attempt(row).await;
+            assert!(!is_paid_late, "{row:?} is paid after its end:\n{}", self.log.join("\n"));
+        }
+        for row in &unfinished {
+            self.case.submit_attempt(row).await;
+        }
         self.check_payments().await;
     }
 
@@ -115,20 +116,11 @@ impl Schedule<'_> {
         }
     }
 
-    async fn add_intent(&mut self) {
-        self.case.wait_for_nodes().await;
-        let nonce = self.case.first.run_wallet(&["balance"]).await["nonce"].take();
-        let from_nonce = format!("--from-nonce={nonce}");
-        let key = format!("--idempotency-key={}", self.intents.len());
+    fn add_intent(&mut self) {
+        let key_option = format!("--idempotency-key={}", self.intents.len());
         let is_file = self.rng.random_bool(0.75);
-        let option_lists = match (self.rng.random(), self.command) {
-            _ if !is_file => vec![vec![key]],
-            (true, "send") => vec![vec![key.clone()], vec![key, from_nonce]],
-            (true, _) => vec![vec![key]],
-            (false, _) => vec![vec![], vec![from_nonce]],
-        };
         let payees = (0..=u8::from(is_file)).map(|_| self.add_payee()).collect();
-        self.intents.push(Intent { payees, is_file, option_lists });
+        self.intents.push(Intent { payees, is_file, key_option });
     }
 
     fn add_payee(&mut self) -> u8 {
@@ -153,9 +145,8 @@ impl Schedule<'_> {
             let payee = self.add_payee();
             self.intents[index].payees.push(payee);
         }
-        let Intent { payees, option_lists, .. } = &self.intents[index];
-        let (mut payees, options) =
-            (payees.clone(), option_lists.choose(&mut self.rng).unwrap().clone());
+        let Intent { payees, key_option, .. } = &self.intents[index];
+        let (mut payees, options) = (payees.clone(), vec![key_option.clone()]);
         let [arguments, other_arguments] = [(); 2].map(|()| {
             payees.shuffle(&mut self.rng);
             let is_forced = self.rng.random_bool(0.3);
@@ -174,7 +165,7 @@ impl Schedule<'_> {
             }
             _ => vec![Some(run_command(device, &arguments).await)],
         };
-        for pending in device.list_stored_withdrawals() {
+        for pending in device.list_stored_withdrawals().await {
             if !self.signatures.contains(&pending) {
                 self.signatures.push(pending);
             }
@@ -183,9 +174,7 @@ impl Schedule<'_> {
             let outcome = output.as_ref().map_or("killed".to_owned(), describe_output);
             self.log
                 .push(format!("first={is_first} mode={mode} {payees:?} {options:?}: {outcome}"));
-            let is_refused =
-                ["nothing was sent", "already paid"].iter().any(|it| outcome.contains(it));
-            if !is_refused || outcome.contains("is unfinished:") {
+            if !outcome.contains("nothing was sent") {
                 self.attempted.extend(&payees);
             }
             if output.is_some_and(|output| output.status.success()) {
@@ -219,6 +208,10 @@ impl Schedule<'_> {
             assert!((min_total..=max_total).contains(&total), "payee {payee} has {total}:\n{log}");
         }
     }
+}
+
+fn get_connector(row: &Row) -> &Connector {
+    &row.state.get_attempt().unwrap().withdrawal.connector
 }
 
 pub async fn run_command(device: &User, arguments: &[&str]) -> Output {

@@ -58,6 +58,10 @@ impl Schedule<'_> {
                     replace_directory(&backup_directory, &store_directory);
                     self.run_step(0, &["resume"], None).await;
                 }
+                // Era 1 has no payrolls.
+                _ if self.case.devnet.network.genesis.era_2.is_none() => {
+                    self.send_transfer(device_index).await
+                }
                 _ => self.send_payroll(device_index).await,
             }
             if self.rng.random_bool(0.25) && store_directory.exists() {
@@ -87,8 +91,26 @@ impl Schedule<'_> {
             (*INTERRUPTIONS.choose(&mut self.rng).unwrap(), self.rng.random_bool(0.3));
         match self.run_step(device_index, &arguments, interruption).await {
             None if is_repeated => drop(self.run_step(device_index, &arguments, None).await),
-            Some(output) if !output.status.success() => self.record_report(payee, 0),
+            None if self.rng.random_bool(0.3) => self.cancel_transfer(device_index).await,
+            Some(output)
+                if !output.status.success()
+                    && !describe_output(&output).contains(r#""state":"open""#) =>
+            {
+                self.record_report(payee, 0)
+            }
             _ => {}
+        }
+    }
+
+    async fn cancel_transfer(&mut self, device_index: usize) {
+        let id = self.get_device(device_index).list_unfinished_ids().await.pop().unwrap();
+        self.cancel_payment(device_index, &id, true).await;
+    }
+
+    async fn cancel_payment(&mut self, device_index: usize, id: &str, has_only_version: bool) {
+        let output = self.run_step(device_index, &["cancel", id], None).await.unwrap();
+        for row in list_rows(&output).iter().filter(|row| has_only_version && row["id"].is_null()) {
+            self.record_report(self.find_payee(row), 0);
         }
     }
 
@@ -100,8 +122,7 @@ impl Schedule<'_> {
         let mut payees = self.payroll.payees.clone();
         let name = format!("--name={}", payees[0]);
         payees.shuffle(&mut self.rng);
-        // A name of era 1 is local, so another directory takes a corrected row for a new payment.
-        if self.rng.random_bool(0.2) && self.case.devnet.network.genesis.era_2.is_some() {
+        if self.rng.random_bool(0.2) {
             self.amounts[usize::from(payees[0])] += 1;
         }
         let rows = Vec::from_iter(payees.iter().map(|&it| (it, self.amounts[usize::from(it)])));
@@ -119,13 +140,9 @@ impl Schedule<'_> {
     async fn cancel_payroll(&mut self, device_index: usize) {
         let OpenPayroll { payees, device_indexes } = std::mem::take(&mut self.payroll);
         let Some(name) = payees.first().map(u8::to_string) else { return };
-        let output = self.run_step(device_index, &["cancel", &name], None).await.unwrap();
-        // A cancellation does not end the other device's own command.
-        if device_indexes == BTreeSet::from([device_index]) {
-            for row in list_rows(&output).iter().filter(|row| row["id"].is_null()) {
-                self.record_report(self.find_payee(row), 0);
-            }
-        }
+        // The other device's version may have paid a payee another amount.
+        self.cancel_payment(device_index, &name, device_indexes == BTreeSet::from([device_index]))
+            .await;
     }
 
     /// Returns `None` if the command was killed.

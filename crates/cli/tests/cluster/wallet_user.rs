@@ -12,7 +12,8 @@ use tokio::process::{Child, ChildStderr, Command};
 use tovana_client::Network;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::wait_until;
-use tovana_protocol::{Address, Amount, SecretKey};
+use tovana_protocol::{Address, Amount, BaseHeight, SecretKey};
+use tovana_wallet::{Row, SqliteStore, State, Store as _};
 
 use crate::support::{EXECUTABLE, Fixture};
 
@@ -26,7 +27,8 @@ static SILENT_PROXY: LazyLock<TcpListener> =
 pub async fn start_devnet(fixture: &Fixture) -> Devnet {
     let (block_interval, starting_balance) =
         (Some(Duration::from_millis(200)), Amount(STARTING_BALANCE));
-    let config = fixture.options.build_devnet_config();
+    let config =
+        DevnetConfig { has_challenging_operators: false, ..fixture.options.build_devnet_config() };
     Devnet::start(DevnetConfig { block_interval, starting_balance, ..config }).await.unwrap()
 }
 
@@ -65,13 +67,57 @@ impl User {
         self.directory.join(format!("network-{:.16}", genesis.compute_network_id().to_string()))
     }
 
-    /// Stores what a command leaves if it is killed at a point that a test cannot hit.
+    /// Stores a record as earlier releases do. The next command imports it.
     pub fn write_record(&self, name: &str, value: Value) {
         let path = self.find_store_directory().join(name).with_extension("json");
         self.write_file(
             path.to_str().unwrap(),
             &json!({ "version": "v1", "value": value }).to_string(),
         );
+    }
+
+    pub fn open_store(&self) -> SqliteStore {
+        SqliteStore::open(self.find_store_directory()).unwrap()
+    }
+
+    /// Lists the withdrawals that the device has signed, and that it has not seen end.
+    pub async fn list_stored_withdrawals(&self) -> Vec<Row> {
+        let records = self.open_store().list_unfinished().await.unwrap();
+        let rows = records.into_iter().flat_map(|record| record.rows);
+        rows.filter(|row| row.state.get_attempt().is_some()).collect()
+    }
+
+    /// Moves the deadline of the only unfinished withdrawal to base block 1, and returns its
+    /// identifier. No node has received it, so that stands for the passage of its lifetime.
+    pub async fn expire_withdrawal(&self) -> String {
+        let store = self.open_store();
+        let [mut record] = store.list_unfinished().await.unwrap().try_into().unwrap();
+        let State::Attempted(attempt) = &mut record.rows[0].state else { panic!("{record:?}") };
+        attempt.withdrawal.connector_deadline = BaseHeight(1);
+        store.save_record(&record).await.unwrap();
+        record.id
+    }
+
+    pub async fn list_unfinished_ids(&self) -> Vec<String> {
+        let mut balance = self.run_wallet(&["balance", "--allow-unproved"]).await;
+        serde_json::from_value(balance["unfinished_ids"].take()).unwrap()
+    }
+
+    /// Copies the whole directory, as a backup does.
+    pub fn create_copy(&self, name: &str) -> Self {
+        let directory = self.directory.with_added_extension(name);
+        let mut command = std::process::Command::new("cp");
+        assert!(command.arg("-a").args([&self.directory, &directory]).status().unwrap().success());
+        Self { directory }
+    }
+
+    /// Returns the error line of a command that must fail.
+    pub async fn read_error(&self, arguments: &[&str]) -> Value {
+        let output = tokio::time::timeout(TIMEOUT, self.build_command(arguments).output()).await;
+        let output = output.unwrap().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "{arguments:?}: {output:?}");
+        serde_json::from_str(message.lines().last().unwrap()).unwrap()
     }
 
     pub fn build_command(&self, arguments: &[&str]) -> Command {
@@ -132,7 +178,8 @@ impl User {
 
     /// A node that has just acknowledged an operation may be ahead of the ones that are read.
     pub async fn wait_for_balance(&self, field: &str, expected: u64) {
-        let has_balance = async || Ok(self.run_wallet(&["balance"]).await[field] == expected);
+        let has_balance =
+            async || Ok(self.run_wallet(&["balance", "--allow-unproved"]).await[field] == expected);
         wait_until(&format!("{field} is {expected}"), Duration::from_secs(30), has_balance)
             .await
             .unwrap();
@@ -148,7 +195,7 @@ impl RunningCommand {
     /// Returns whether the command fails for an equal payment before it quotes a new one.
     pub async fn wait_for_refusal(self) -> bool {
         let line = self.wait_for_any_event(&["error", "quote"]).await;
-        line.contains("nothing was sent") && line.contains("an equal")
+        line.contains("nothing was sent: the equal payment")
     }
 
     /// Returns the first line that reports one of `events`, or an empty one if the command ends first.

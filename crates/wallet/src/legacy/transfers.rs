@@ -7,15 +7,15 @@
 use std::collections::{HashMap, HashSet};
 
 use bitcoin::hashes::{Hash as _, sha256};
-use tovana_client::ClientError;
 use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
+use tovana_client::{ClientError, IdempotencyKey};
 use tovana_protocol::{Action, PaymentIdentity, encode};
 
 use crate::call::{Call, NONCE_LOCK};
 use crate::chain::{build_transfer, read_terms};
 use crate::pipeline::BatchEnd;
 use crate::{
-    Error, ExecutedAction, Failure, Method, Payee, Record, Signer, State, Store, Transport,
+    Error, ExecutedAction, Failure, Kind, Method, Payee, Record, Signer, State, Store, Transport,
 };
 
 /// How much of the account's history has been compared with a record.
@@ -25,6 +25,10 @@ pub(crate) struct Search {
     end: u64,
     /// The newest transfer of 1 to the wallet itself, with which released wallets cancel.
     cancellation_nonce: Option<u64>,
+    /// The nonces of the transfers that the store counts as rows of other payments.
+    foreign_nonces: Option<HashSet<u64>>,
+    /// By row index: an equal transfer under another nonce, and whether it has the payroll's name.
+    equal_transfers: HashMap<usize, (ExecutedAction, bool)>,
 }
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
@@ -37,6 +41,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             let is_abandoned = record.method == Method::LegacyTransfers { is_abandoned: true };
             if record.is_finished() || is_abandoned && !record.is_cancelling {
                 return Ok(());
+            }
+            // Such a row's own signature is still valid, so only a cancellation ends it.
+            if let Some((equal, _)) = search.equal_transfers.values().next()
+                && !record.is_cancelling
+            {
+                return Err(Error::PossibleRepeat { nonce: equal.signed.nonce });
             }
             if search.end > progress.0 {
                 progress = (search.end, self.transport.get_time());
@@ -115,41 +125,50 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 _ => {}
             }
         }
+        if search.foreign_nonces.is_none() {
+            search.foreign_nonces = Some(self.list_foreign_nonces(&record.id).await?);
+        }
+        own_nonces.extend(search.foreign_nonces.iter().flatten());
+        let own_key = IdempotencyKey::from_text(&record.id).ok();
         let end = self.transport.read_account(true).await?.nonce.max(search.end);
         for executed in self.list_actions_between(start.max(search.end), end).await? {
             let (signed, used_nonce) = (&executed.signed, executed.signed.nonce);
             let terms = read_terms(&signed.action).filter(|_| !own_nonces.contains(&used_nonce));
-            let (Some(terms), salt) = (
-                terms,
-                match &signed.action {
-                    Action::Pay(payment) => match payment.identity {
-                        PaymentIdentity::Salt(salt) => Some(salt),
-                        _ => continue,
-                    },
-                    _ => None,
+            let Some(terms) = terms else { continue };
+            // After an upgrade, another device may have paid the file under its name, or under one
+            // that a released wallet has generated.
+            let (salt, key) = match &signed.action {
+                Action::Pay(payment) => match payment.identity {
+                    PaymentIdentity::Salt(salt) => (Some(salt), None),
+                    PaymentIdentity::Key { key, .. } => (None, Some(IdempotencyKey(key))),
+                    _ => continue,
                 },
-            ) else {
-                continue;
+                _ => (None, None),
             };
+            if key.is_some_and(|key| Some(key) != own_key && !key.is_generated()) {
+                continue;
+            }
             let is_cancellation = terms == self.build_cancellation(false);
             let indexes = open_indexes.get(&(terms, salt)).map_or(&[][..], Vec::as_slice);
-            let find_row = |is_match: &dyn Fn(u64, Option<u64>) -> bool| {
-                indexes.iter().copied().find(|&index| {
-                    matches!(record.rows[index].state,
-                    State::Legacy { first_nonce, nonce, .. } if is_match(first_nonce, nonce))
-                })
-            };
-            let exact = find_row(&|_, nonce| salt.is_some() || nonce == Some(used_nonce));
-            let possible = find_row(&|first_nonce, nonce| {
-                first_nonce <= used_nonce && nonce < Some(used_nonce)
+            let mut indexes = indexes.iter().copied().filter(|&it| record.rows[it].state.is_open());
+            let exact = indexes.clone().find(|&index| {
+                let has_nonce = matches!(record.rows[index].state, State::Legacy { nonce, .. } if nonce == Some(used_nonce));
+                salt.is_some() || key.is_none() && has_nonce
             });
             // Released wallets signed without entropy, and later ones always add some.
-            match exact.or(possible) {
-                Some(index) if salt.is_some() || self.has_entropy(signed, [0; 32]).await? => {
-                    record.rows[index].state = match exact {
-                        Some(_) => self.accept_transfer(&executed),
-                        None => State::Failed(Failure::PossibleRepeat { nonce: used_nonce }),
-                    };
+            match exact.or_else(|| indexes.find(|it| !search.equal_transfers.contains_key(it))) {
+                Some(index)
+                    if salt.is_some()
+                        || key.is_some()
+                        || self.has_entropy(signed, [0; 32]).await? =>
+                {
+                    if exact.is_some() {
+                        record.rows[index].state = self.accept_transfer(&executed);
+                        search.equal_transfers.remove(&index);
+                    } else {
+                        let has_name = key.is_some() && key == own_key;
+                        search.equal_transfers.insert(index, (executed, has_name));
+                    }
                 }
                 _ if is_cancellation => search.cancellation_nonce = Some(used_nonce),
                 _ => {}
@@ -157,12 +176,19 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
         search.end = end;
         let is_abandoned = record.method == Method::LegacyTransfers { is_abandoned: true };
-        for row in &mut record.rows {
+        for (index, row) in record.rows.iter_mut().enumerate() {
             if let State::Legacy { first_nonce, nonce, .. } = &mut row.state
                 && *nonce < Some(end)
             {
                 *nonce = None;
-                if search.cancellation_nonce >= Some(*first_nonce) {
+                if let Some((equal, has_name)) = search.equal_transfers.remove(&index) {
+                    row.state = match has_name {
+                        true => self.accept_transfer(&equal),
+                        false => {
+                            State::Failed(Failure::PossibleRepeat { nonce: equal.signed.nonce })
+                        }
+                    };
+                } else if search.cancellation_nonce >= Some(*first_nonce) {
                     row.state = State::Failed(Failure::Cancelled);
                 } else if is_abandoned {
                     row.state = State::Failed(Failure::Superseded);
@@ -170,6 +196,15 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             }
         }
         Ok(())
+    }
+
+    /// In era 1, equal transfers with one nonce are one operation, which pays only one of them.
+    async fn list_foreign_nonces(&self, id: &str) -> Result<HashSet<u64>, Error> {
+        let mut records = self.engine.store.list_records(None, usize::MAX).await?;
+        records.retain(|record| record.id != id && record.get_kind() == Kind::Transfer);
+        let get_nonce =
+            |state: &State| if let State::Paid(proof) = state { proof.nonce } else { None };
+        Ok(records.iter().flat_map(Record::list_states).filter_map(get_nonce).collect())
     }
 
     /// A released wallet cancelled or replaced a keyed payroll with a transfer that names its key.

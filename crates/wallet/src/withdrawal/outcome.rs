@@ -171,9 +171,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     async fn refresh_unkeyed_row(&self, row: &mut Row) -> Result<(), Error> {
         let State::Attempted(attempt) = &row.state else { return Ok(()) };
         let (Attempt { withdrawal, nonce, .. }, transport) = (&**attempt, &self.transport);
-        let expiry =
-            withdrawal.connector_deadline.add_blocks(self.get_parameters().inclusion_timeout);
-        let is_expired = !self.has_identities() || transport.read_base_tip().await? >= expiry;
+        let is_expired = self.has_expired(attempt).await?;
         let is_nonce_used = transport.read_account(true).await?.nonce > *nonce;
         let mut executed_nonce =
             transport.find_connector_nonce(withdrawal.connector.outpoint).await?;
@@ -233,10 +231,19 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
     }
 
+    /// Whether an `attempt` without a key can execute only with its own nonce.
+    async fn has_expired(&self, attempt: &Attempt) -> Result<bool, Error> {
+        let expiry = attempt
+            .withdrawal
+            .connector_deadline
+            .add_blocks(self.get_parameters().inclusion_timeout);
+        Ok(!self.has_identities() || self.transport.read_base_tip().await? >= expiry)
+    }
+
     async fn revoke_nonce(&self, attempt: &Attempt) -> Result<String, Error> {
         let _lock = self.acquire_lock(NONCE_LOCK).await?;
         let nonce = self.transport.read_account(true).await?.nonce;
-        if nonce > attempt.nonce && self.has_identities() {
+        if nonce > attempt.nonce && !self.has_expired(attempt).await? {
             return Err(Error::Unexecuted);
         }
         if nonce <= attempt.nonce {

@@ -1,25 +1,29 @@
 //! `balance` and `watch`, which need no passphrase.
 
+use std::collections::HashSet;
 use std::pin::pin;
 
+use anyhow::Context as _;
 use futures::TryStreamExt as _;
 use serde_json::json;
 use tovana_client::api::UnpaidWithdrawal;
-use tovana_client::{AccountRead, Client};
-use tovana_keys::ToProtocol as _;
-use tovana_keys::key_path::build_script;
+use tovana_client::{AccountRead, BaseBalance, Client};
 use tovana_protocol::{Address, Amount};
+use tovana_wallet::{Proof, SqliteStore, State, Store as _};
 
 use super::history::describe_reference;
-use super::key_file::KeyFile;
-use super::nonces::load_min_nonce;
 use super::session::Session;
-use super::withdrawal_store::select_untracked;
+
+/// The nodes list a withdrawal as unpaid for a few blocks after the wallet has seen its Payout.
+const RECENT_RECORD_COUNT: usize = 256;
 
 #[derive(clap::Args)]
 pub struct BalanceArguments {
     /// Show this account's side balance, not the wallet's.
     address: Option<Address>,
+    /// Show a balance that no node can prove, as when the side ledger has stopped. It may be wrong.
+    #[arg(long)]
+    allow_unproved: bool,
 }
 
 #[derive(clap::Args)]
@@ -32,44 +36,97 @@ pub struct WatchArguments {
 }
 
 pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> anyhow::Result<()> {
-    let address = resolve_address(session, arguments.address)?;
-    let client = session.get_client()?;
+    let (address, client) = (resolve_address(session, arguments.address)?, session.get_client()?);
     if arguments.address.is_some() {
-        let read = client.read_account(address).await?;
+        let read = read_account(&client, address, arguments.allow_unproved).await?;
         return session.console.print_result(&read, describe_account(&read));
     }
-    let (key_file, store) = (session.load_key_file()?, session.open_store(&client));
+    let (key_file, store) = (session.load_key_file()?, session.open_store().await?);
     let read_side_ledger = async {
         let client = session.connect().await?;
-        let unpaid = client.list_unpaid_withdrawals(address, client.get_honest_threshold());
-        anyhow::Ok(tokio::try_join!(client.read_account(address), unpaid)?)
+        let read = read_account(&client, address, arguments.allow_unproved).await?;
+        // While the side ledger runs, it executes a posted exit within a few blocks.
+        let untracked = list_untracked_withdrawals(session, &store, !read.is_proved).await?;
+        anyhow::Ok((read, untracked))
     };
-    let (side, base_balance) =
-        tokio::join!(read_side_ledger, read_base_balance(&client, &key_file));
-    let (mut read, mut unpaid) = side?;
-    // As `--from-nonce`, a stale nonce would count the last batch's payments as the next one's rows.
-    read.account.nonce = read.account.nonce.max(load_min_nonce(&store)?);
-    let mut unfinished = store.list_unfinished()?;
-    // While the side ledger runs, it executes a posted exit within a few blocks.
+    let base_keys = Vec::from_iter(key_file.list_base_keys());
+    let (side, base) = tokio::join!(read_side_ledger, client.read_base_balance(&base_keys));
+    let ((mut read, untracked), records) = (side?, store.list_unfinished().await?);
     if !read.is_proved {
+        read.account.nonce = read.account.nonce.max(store.load_next_nonce().await?);
+    }
+    let mut unfinished = Vec::from_iter(records.iter().map(ToString::to_string));
+    unfinished.extend(untracked.iter().map(|amount| format!("withdrawal of {amount}")));
+    let sum_coins = |it: &BaseBalance| it.confirmed.saturating_add(it.unconfirmed);
+    let mut value = json!(read);
+    value["base_balance"] = json!(base.as_ref().ok().map(sum_coins));
+    value["unconfirmed_base_balance"] = json!(base.as_ref().ok().map(|it| it.unconfirmed));
+    value["unfinished"] = json!(unfinished);
+    value["unfinished_ids"] = records.iter().map(|record| record.id.as_str()).collect();
+    let base = match base {
+        Ok(BaseBalance { confirmed, unconfirmed: Amount::ZERO }) => confirmed.to_string(),
+        Ok(BaseBalance { confirmed, unconfirmed }) => {
+            format!("{confirmed}, and {unconfirmed} unconfirmed")
+        }
+        Err(error) => format!("unknown: {error}"),
+    };
+    let mut text = format!("{}\nBase coins    {base}", describe_account(&read));
+    text.extend(unfinished.iter().map(|work| format!("\nUnfinished    {work}")));
+    if !unfinished.is_empty() {
+        text += "\n`tovana wallet resume` finishes these, or reports that they are paid.";
+    }
+    session.console.print_result(&value, text)
+}
+
+async fn read_account(
+    client: &Client,
+    address: Address,
+    allows_unproved: bool,
+) -> anyhow::Result<AccountRead> {
+    if allows_unproved {
+        return Ok(client.read_account(address).await?);
+    }
+    let account = client.get_account(address).await;
+    let account =
+        account.context("no balance is shown (--allow-unproved shows what the nodes claim)")?;
+    Ok(AccountRead { account, is_proved: true })
+}
+
+/// Lists the amounts of the unpaid withdrawals that only the network knows. It needs no keys.
+pub async fn list_untracked_withdrawals(
+    session: &Session,
+    store: &SqliteStore,
+    includes_posted: bool,
+) -> anyhow::Result<Vec<Amount>> {
+    let (address, client) = (session.load_key_file()?.address, session.get_client()?);
+    let unpaid = client.list_unpaid_withdrawals(address, client.get_honest_threshold()).await;
+    let mut unpaid = unpaid.context("cannot ask the network for unpaid withdrawals")?;
+    let debited_count = unpaid.len();
+    if includes_posted {
         let posted = client.list_posted_exits(address).await.map_err(Into::into);
-        for exit in session.console.warn_on_error(posted).unwrap_or_default() {
-            if unpaid.iter().all(|it| it.withdrawal.connector != exit.withdrawal.connector) {
-                unpaid.push(UnpaidWithdrawal { nonce: exit.nonce, withdrawal: exit.withdrawal });
-            }
+        let posted = session.console.warn_on_error(posted).unwrap_or_default().into_iter();
+        unpaid.extend(
+            posted.map(|it| UnpaidWithdrawal { nonce: it.nonce, withdrawal: it.withdrawal }),
+        );
+    }
+    if unpaid.is_empty() {
+        return Ok(Vec::new());
+    }
+    let records =
+        [store.list_unfinished().await?, store.list_records(None, RECENT_RECORD_COUNT).await?];
+    let (mut connectors, mut nonces) = (HashSet::new(), HashSet::new());
+    for state in records.iter().flatten().flat_map(|record| &record.rows).map(|row| &row.state) {
+        connectors.extend(state.get_attempt().map(|it| it.withdrawal.connector.outpoint));
+        if let State::Executed { nonce, .. } | State::Paid(Proof { nonce: Some(nonce), .. }) = state
+        {
+            nonces.insert(*nonce);
         }
     }
-    let untracked = select_untracked(&store, unpaid, |it| (it.nonce, &it.withdrawal))?.into_iter();
-    unfinished.extend(untracked.map(|it| format!("withdrawal of {}", it.withdrawal.amount)));
-
-    let mut value = json!(read);
-    value["base_balance"] = json!(base_balance.as_ref().ok());
-    value["unfinished"] = json!(unfinished);
-    let base_balance =
-        base_balance.map_or_else(|error| format!("unknown: {error}"), |amount| amount.to_string());
-    let mut text = format!("{}\nBase coins    {base_balance}", describe_account(&read));
-    text.extend(unfinished.iter().map(|work| format!("\nUnfinished    {work}")));
-    session.console.print_result(&value, text)
+    let untracked = unpaid.into_iter().enumerate().filter(|(index, it)| {
+        connectors.insert(it.withdrawal.connector.outpoint)
+            && !(*index < debited_count && nonces.contains(&it.nonce))
+    });
+    Ok(untracked.map(|(_, it)| it.withdrawal.amount).collect())
 }
 
 fn describe_account(AccountRead { account, is_proved }: &AccountRead) -> String {
@@ -112,13 +169,4 @@ pub async fn watch_payments(session: &Session, arguments: WatchArguments) -> any
 
 pub fn resolve_address(session: &Session, address: Option<Address>) -> anyhow::Result<Address> {
     address.map_or_else(|| Ok(session.load_key_file()?.address), Ok)
-}
-
-async fn read_base_balance(client: &Client, key_file: &KeyFile) -> anyhow::Result<Amount> {
-    let mut balance = Amount::ZERO;
-    for key in key_file.list_base_keys() {
-        let summary = client.get_base_client().summarize_coins(&build_script(key)).await?;
-        balance = balance.saturating_add(summary.balance.to_protocol());
-    }
-    Ok(balance)
 }

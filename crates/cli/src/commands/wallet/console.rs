@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde_json::json;
 use tovana_client::ClientError;
 
+use super::error::PaymentError;
 use crate::output::{self, SilentError};
 
 pub struct Console {
@@ -68,8 +69,13 @@ impl Console {
         if !self.uses_json || error.is::<SilentError>() {
             return error;
         }
-        let code = error.downcast_ref().and_then(ClientError::get_code);
-        let value = json!({ "event": "error", "code": code, "message": format!("{error:#}") });
+        let code = match error.downcast_ref() {
+            Some(error) => tovana_wallet::Error::get_code(error),
+            None => error.downcast_ref().and_then(ClientError::get_code),
+        };
+        let mut value =
+            error.downcast_ref::<PaymentError>().map_or(json!({ "code": code }), |it| json!(it));
+        (value["event"], value["message"]) = ("error".into(), format!("{error:#}").into());
         self.print_progress(&value, "");
         SilentError.into()
     }

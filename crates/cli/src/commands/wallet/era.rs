@@ -7,9 +7,9 @@ use anyhow::Context as _;
 use tovana_client::{Client, Network};
 use tovana_protocol::{EraStart, FormatVersion};
 
+use super::files::write_json;
 use super::new_watchers::{apply_stored_watchers, store_new_watchers};
 use super::session::Session;
-use super::store::write_json;
 use crate::files::read_json;
 
 const CHECK_INTERVAL: Duration = Duration::from_hours(1);
@@ -52,7 +52,7 @@ pub async fn follow_upgrade_if_due(session: &Session) {
 
 async fn store_new_era(session: &Session) -> anyhow::Result<()> {
     session.load_key_file()?;
-    let client = Client::new(session.load_network()?)?.with_strict_timeout(session.get_timeout());
+    let client = Client::new(session.load_network()?)?.with_strict_timeout(session.timer.timeout);
     let upgraded = client.find_upgraded_network().await;
     let upgraded =
         upgraded.context("nothing was sent: cannot tell whether the network has upgraded")?;

@@ -8,7 +8,7 @@ use tovana_client::Client;
 use tovana_client::api::CommitteeChange;
 use tovana_protocol::Address;
 
-use super::store::{ACCOUNT, Store};
+use super::files::{ACCOUNT, NetworkFiles};
 
 const FILE_NAME: &str = "hints";
 /// A device may have moved since it measured.
@@ -23,8 +23,8 @@ pub struct Hints {
 }
 
 impl Hints {
-    pub fn load_into(client: &Client, store: &Store) -> Self {
-        let mut hints: Self = store.load(ACCOUNT, FILE_NAME).ok().flatten().unwrap_or_default();
+    pub fn load_into(client: &Client, files: &NetworkFiles) -> Self {
+        let mut hints: Self = files.load(ACCOUNT, FILE_NAME).ok().flatten().unwrap_or_default();
         let is_recent = |time: &SystemTime| time.elapsed().is_ok_and(|it| it < NEAR_NODE_LIFETIME);
         hints.near_node = hints.near_node.filter(|(_, time)| is_recent(time));
         if let Some((address, _)) = &hints.near_node {
@@ -35,7 +35,7 @@ impl Hints {
     }
 
     /// Writes only if `client` has learned something since [`Self::load_into`].
-    pub fn save_from(&self, client: &Client, store: &Store) -> anyhow::Result<()> {
+    pub fn save_from(&self, client: &Client, files: &NetworkFiles) -> anyhow::Result<()> {
         let add_time = |address| {
             let unchanged = self.near_node.filter(|(known, _)| *known == address);
             unchanged.unwrap_or((address, SystemTime::now()))
@@ -45,6 +45,6 @@ impl Hints {
             near_node: Some(add_time(address)),
             committee_changes: client.get_verifier().list_changes(),
         });
-        if hints == *self { Ok(()) } else { store.save(ACCOUNT, FILE_NAME, &hints) }
+        if hints == *self { Ok(()) } else { files.save(ACCOUNT, FILE_NAME, &hints) }
     }
 }

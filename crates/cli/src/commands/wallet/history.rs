@@ -5,15 +5,15 @@ use std::cmp::Reverse;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 use tovana_client::api::{HistoryPage, HistoryQuery, MAX_PAGE_ENTRIES};
 use tovana_client::{Client, format_time};
 use tovana_protocol::base::{OutputKey, Txid};
 use tovana_protocol::{Address, Amount, Operation, SignedAction, Withdrawal};
 
 use super::account::resolve_address;
+use super::files::TRANSACTIONS;
 use super::session::Session;
-use super::store::{Store, TRANSACTIONS};
 use crate::base_address::format_base_address;
 
 #[derive(clap::Args)]
@@ -34,7 +34,7 @@ pub enum TransactionKind {
     Deposit,
     Payout {
         nonce: u64,
-        /// Identifies the withdrawal, which may have been signed again. Older records lack it.
+        /// Only the entries of one earlier release have it.
         #[serde(default)]
         connector_key: Option<OutputKey>,
     },
@@ -56,52 +56,23 @@ impl TransactionKind {
         match self {
             Self::Deposit => format!("deposit-{txid}"),
             // One Payout may pay several of the wallet's withdrawals.
-            Self::Payout { connector_key: Some(key), .. } => format!("payout-{key}"),
             Self::Payout { nonce, .. } => format!("payout-{nonce}"),
             Self::BasePayment => format!("base-payment-{txid}"),
         }
     }
 }
 
-/// Records a final transaction and prints its result. The record comes first, so that a second
-/// report says that it is one.
-pub fn report_transaction(
-    session: &Session,
-    store: &Store,
-    kind: TransactionKind,
-    txid: Txid,
-    amount: Amount,
-    mut value: Value,
-    mut text: String,
-) -> anyhow::Result<()> {
-    if has_record(store, kind, txid) {
-        mark_repeated_report(&mut value, &mut text);
-    } else {
+/// Keeps the time of a transaction's first report. A failure must not hide the payment.
+pub fn log_transaction(session: &Session, kind: TransactionKind, txid: Txid, amount: Amount) {
+    let save = || {
+        let (files, name) = (session.get_files(&session.get_client()?), kind.format_name(txid));
+        if files.get_path(TRANSACTIONS, &name).exists() {
+            return Ok(());
+        }
         let timestamp_ms = UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-        let record = BaseTransaction { kind, txid, amount, timestamp_ms };
-        session.console.warn_on_error(store.save(TRANSACTIONS, &kind.format_name(txid), &record));
-    }
-    session.console.print_result(&value, text)
-}
-
-pub fn mark_repeated_report(value: &mut Value, text: &mut String) {
-    value["is_repeat"] = true.into();
-    *text += "\nAn earlier command made this payment, and may have reported it already.";
-}
-
-pub fn has_record(store: &Store, kind: TransactionKind, txid: Txid) -> bool {
-    store.get_path(TRANSACTIONS, &kind.format_name(txid)).exists()
-}
-
-pub fn has_payout_record(store: &Store, nonce: u64, withdrawal: &Withdrawal) -> bool {
-    let has_name = |connector_key| {
-        has_record(
-            store,
-            TransactionKind::Payout { nonce, connector_key },
-            withdrawal.connector.outpoint.txid,
-        )
+        files.save(TRANSACTIONS, &name, &BaseTransaction { kind, txid, amount, timestamp_ms })
     };
-    has_name(Some(withdrawal.connector.key)) || has_name(None)
+    session.console.warn_on_error(save());
 }
 
 pub async fn show_history(session: &Session, arguments: HistoryArguments) -> anyhow::Result<()> {
@@ -109,7 +80,7 @@ pub async fn show_history(session: &Session, arguments: HistoryArguments) -> any
     let client = session.get_client()?;
     let HistoryPage { entries, next_before } = read_pages(&client, address, &arguments).await?;
     let mut transactions: Vec<BaseTransaction> = match arguments.address {
-        None => session.open_store(&client).list(TRANSACTIONS)?,
+        None => session.get_files(&client).list(TRANSACTIONS)?,
         Some(_) => Vec::new(),
     };
     // A listing has the transactions from its oldest entry up to the previous listing's oldest.

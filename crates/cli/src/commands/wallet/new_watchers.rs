@@ -6,9 +6,9 @@ use std::time::Duration;
 use tovana_client::{Client, Network, NodeEntry};
 use tovana_protocol::FormatVersion;
 
+use super::files::write_json;
 use super::registry::restore_registry;
 use super::session::Session;
-use super::store::write_json;
 use crate::files::read_json;
 
 /// A payment must not wait longer for the base ledger.
@@ -34,7 +34,7 @@ pub fn apply_stored_watchers(session: &Session, mut network: Network) -> Network
 pub async fn store_new_watchers(session: &Session) -> anyhow::Result<()> {
     session.load_key_file()?;
     let client = Client::new(session.load_network()?)?.with_timeout(Duration::ZERO);
-    restore_registry(&client, &session.open_store(&client));
+    restore_registry(&client, &session.get_files(&client));
     // After a failed read, the stored copy may still name a new watcher.
     tokio::time::timeout(REGISTRY_TIMEOUT, client.read_registry()).await.ok();
     let (network, found) = (client.get_network(), client.find_new_watchers().await);

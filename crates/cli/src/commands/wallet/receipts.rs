@@ -9,9 +9,9 @@ use tovana_client::{Client, NodeError, OfflineReceipt, VerificationError, format
 use tovana_protocol::{OperationId, Receipt};
 use tovana_storage::{ExistingFile, FileAccess, write_output_file};
 
+use super::files::{NetworkFiles, RECEIPTS, create_private_directory};
 use super::history::describe_operation;
 use super::session::Session;
-use super::store::{RECEIPTS, Store, create_private_directory};
 use crate::files::read_json;
 
 #[derive(clap::Args)]
@@ -35,7 +35,7 @@ pub async fn download_receipt(
 ) -> anyhow::Result<()> {
     let client = session.get_client()?;
     let get_default_path =
-        || session.open_store(&client).get_path(RECEIPTS, &arguments.id.to_string());
+        || session.get_files(&client).get_path(RECEIPTS, &arguments.id.to_string());
     let path = arguments.output.unwrap_or_else(get_default_path);
     save_receipt(&client, arguments.id, None, &path).await?;
     session
@@ -49,7 +49,7 @@ pub async fn save_receipt(
     id: OperationId,
     receipt: Option<Receipt>,
     path: &Path,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Receipt> {
     let receipt = if receipt.is_some() { receipt } else { client.get_receipt(id).await? };
     let receipt = receipt.with_context(|| format!("operation {id} has not executed"))?;
     let offline = client.get_verifier().export_receipt(receipt);
@@ -59,14 +59,16 @@ pub async fn save_receipt(
     write_output_file(path, FileAccess::OwnerOnly, is_receipt, |file| {
         Ok(serde_json::to_writer_pretty(file, &offline)?)
     })
-    .with_context(|| format!("cannot write {}", path.display()))
+    .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(offline.receipt)
 }
 
 /// Returns the receipt that was saved last.
-pub fn load_newest_receipt(store: &Store) -> anyhow::Result<Option<Receipt>> {
-    let paths = store.list_names(RECEIPTS)?.into_iter().map(|name| store.get_path(RECEIPTS, &name));
-    let newest = paths.max_by_key(|path| path.metadata().and_then(|it| it.modified()).ok());
-    newest.map(|path| Ok(read_json::<OfflineReceipt>(&path)?.receipt)).transpose()
+pub fn load_newest_receipt(files: &NetworkFiles) -> anyhow::Result<Option<Receipt>> {
+    let names = files.list_names(RECEIPTS)?.into_iter();
+    let newest = names.max_by_key(|name| files.get_modification_time(RECEIPTS, name));
+    let read_receipt = |name: String| read_json::<OfflineReceipt>(&files.get_path(RECEIPTS, &name));
+    Ok(newest.map(read_receipt).transpose()?.map(|offline| offline.receipt))
 }
 
 pub async fn verify_receipt(session: &Session, arguments: &VerifyArguments) -> anyhow::Result<()> {

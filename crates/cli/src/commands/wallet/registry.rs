@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tovana_client::{Client, MAX_REGISTRY_AGE, REGISTRY_READ_TIMEOUT};
 use tovana_protocol::{decode, encode};
 
-use super::store::{ACCOUNT, Store};
+use super::files::{ACCOUNT, NetworkFiles};
 
 const FILE_NAME: &str = "watcher-registry";
 
@@ -19,33 +19,33 @@ struct RegistryFile {
     snapshot: Vec<u8>,
 }
 
-pub fn restore_registry(client: &Client, store: &Store) {
-    if let Some(file) = load_file(store)
+pub fn restore_registry(client: &Client, files: &NetworkFiles) {
+    if let Some(file) = load_file(files)
         && let Ok(snapshot) = decode(&file.snapshot)
     {
         client.restore_recent_registry(snapshot, file.read_time);
     }
 }
 
-pub async fn refresh_registry(client: &Client, store: &Store) {
-    let age = load_file(store).and_then(|file| file.read_time.elapsed().ok());
+pub async fn refresh_registry(client: &Client, files: &NetworkFiles) {
+    let age = load_file(files).and_then(|file| file.read_time.elapsed().ok());
     if age.is_none_or(|age| age > MAX_REGISTRY_AGE)
-        && let Err(error) = update_file(client, store).await
+        && let Err(error) = update_file(client, files).await
     {
         tracing::warn!("cannot update the wallet's copy of the watcher registry: {error:#}");
     }
 }
 
-fn load_file(store: &Store) -> Option<RegistryFile> {
-    store.load(ACCOUNT, FILE_NAME).ok().flatten()
+fn load_file(files: &NetworkFiles) -> Option<RegistryFile> {
+    files.load(ACCOUNT, FILE_NAME).ok().flatten()
 }
 
-async fn update_file(client: &Client, store: &Store) -> anyhow::Result<()> {
+async fn update_file(client: &Client, files: &NetworkFiles) -> anyhow::Result<()> {
     let Some(snapshot) =
         tokio::time::timeout(REGISTRY_READ_TIMEOUT, client.read_registry()).await??
     else {
         return Ok(());
     };
     let file = RegistryFile { read_time: SystemTime::now(), snapshot: encode(&snapshot) };
-    store.save(ACCOUNT, FILE_NAME, &file)
+    files.save(ACCOUNT, FILE_NAME, &file)
 }

@@ -1,33 +1,32 @@
 //! The options of one wallet command, resolved into files, keys and a client.
 
-use std::fs::File;
 use std::io::{self, IsTerminal as _};
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::OnceLock;
-use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use tovana_client::{Client, Network, Wallet};
 use tovana_keys::Keys;
 use tovana_node::genesis::NETWORK_FILE_NAME;
+use tovana_wallet::{Engine, SqliteEngine, SqliteStore};
 
 use super::Options;
-use super::base_coins::list_reserved_coins;
 use super::console::Console;
 use super::era::apply_stored_era;
+use super::files::{NetworkFiles, create_private_directory};
 use super::hints::Hints;
+use super::import::import_directory;
 use super::key_file::KeyFile;
 use super::registry::{refresh_registry, restore_registry};
-use super::store::Store;
+use super::timer::Timer;
 use crate::files::{read_json, read_passphrase_file};
 
 const PASSPHRASE_VARIABLE: &str = "TOVANA_PASSPHRASE";
-const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Session {
     pub console: Console,
     pub directory: PathBuf,
+    pub timer: Timer,
     options: Options,
     /// The command's one client, and the hints that it started with.
     client: OnceLock<(Client, Hints)>,
@@ -40,6 +39,7 @@ impl Session {
         Ok(Self {
             console: Console { uses_json: options.json, skips_confirmation: options.yes },
             directory: directory.context("there is no home directory; pass --wallet DIR")?,
+            timer: Timer::new(options.timeout),
             options,
             client: OnceLock::new(),
         })
@@ -83,8 +83,8 @@ impl Session {
         for &digest in &self.options.trust_committee {
             client.get_verifier().trust_committee(digest);
         }
-        restore_registry(&client, &self.open_store(&client));
-        let hints = Hints::load_into(&client, &self.open_store(&client));
+        restore_registry(&client, &self.get_files(&client));
+        let hints = Hints::load_into(&client, &self.get_files(&client));
         Ok(self.client.get_or_init(|| (client, hints)).0.clone())
     }
 
@@ -96,63 +96,51 @@ impl Session {
             client.select_near_operator().await;
         }
         if self.get_key_path().exists() {
-            refresh_registry(&client, &self.open_store(&client)).await;
+            refresh_registry(&client, &self.get_files(&client)).await;
         }
         Ok(client)
     }
 
     pub fn save_hints(&self) {
         if let Some((client, hints)) = self.client.get().filter(|_| self.get_key_path().exists())
-            && let Err(error) = hints.save_from(client, &self.open_store(client))
+            && let Err(error) = hints.save_from(client, &self.get_files(client))
         {
             tracing::debug!("cannot save the network hints: {error:#}");
         }
     }
 
-    pub fn get_timeout(&self) -> Duration {
-        self.options.timeout
-    }
-
-    /// Like [`Store::lock`], but tells the user about a long wait.
-    pub async fn lock_store(&self, store: &Store) -> anyhow::Result<File> {
-        let mut lock = pin!(store.lock());
-        if let Ok(result) = tokio::time::timeout(LOCK_NOTICE_DELAY, &mut lock).await {
-            return result;
-        }
-        let text = "Waiting for another command that uses this wallet.";
-        self.console.print_progress(&serde_json::json!({ "event": "waiting_for_lock" }), text);
-        lock.await
-    }
-
-    pub fn open_store(&self, client: &Client) -> Store {
+    pub fn get_files(&self, client: &Client) -> NetworkFiles {
         let network_id = client.get_network_id().to_string();
-        Store::new(self.directory.join(format!("network-{network_id:.16}")))
+        NetworkFiles { directory: self.directory.join(format!("network-{network_id:.16}")) }
     }
 
-    pub fn open_wallet(&self) -> anyhow::Result<(Wallet, Store)> {
+    /// Imports what an earlier release has left in the directory.
+    pub async fn open_store(&self) -> anyhow::Result<SqliteStore> {
+        self.load_key_file()?;
+        let files = self.get_files(&self.get_client()?);
+        create_private_directory(&files.directory)?;
+        let store = SqliteStore::open(&files.directory)?;
+        import_directory(&files, &store).await.with_context(|| {
+            format!(
+                "cannot import the records of an earlier release in {}",
+                files.directory.display()
+            )
+        })?;
+        Ok(store)
+    }
+
+    pub async fn open_engine(&self) -> anyhow::Result<SqliteEngine> {
         let key_file = self.load_key_file()?;
-        let client = self.get_client()?;
-        let store = self.open_store(&client);
-        Ok((build_wallet(client, store.clone(), &key_file, self.unlock_seed(&key_file)?), store))
+        let (passphrase, is_tweaked) =
+            (self.read_passphrase(&key_file)?, key_file.has_descriptor_address);
+        let seed = tokio::task::spawn_blocking(move || key_file.decrypt_seed(&passphrase));
+        let store = self.open_store().await?;
+        let wallet = Wallet::new(self.get_client()?, Keys::from_seed(seed.await??));
+        Ok(Engine::open(store, if is_tweaked { wallet.with_descriptor_key() } else { wallet }))
     }
 
     pub fn unlock_seed(&self, key_file: &KeyFile) -> anyhow::Result<[u8; 32]> {
         key_file.decrypt_seed(&self.read_passphrase(key_file)?)
-    }
-
-    /// Runs `request` while the key is derived from the passphrase, which takes about as long.
-    pub async fn open_wallet_during<T>(
-        &self,
-        request: impl Future<Output = anyhow::Result<T>>,
-    ) -> anyhow::Result<(Wallet, T)> {
-        let (key_file, client) = (self.load_key_file()?, self.get_client()?);
-        let (passphrase, store) = (self.read_passphrase(&key_file)?, self.open_store(&client));
-        let wallet = tokio::task::spawn_blocking(move || {
-            key_file
-                .decrypt_seed(&passphrase)
-                .map(|seed| build_wallet(client, store, &key_file, seed))
-        });
-        tokio::try_join!(async { wallet.await? }, request)
     }
 
     fn read_passphrase(&self, key_file: &KeyFile) -> anyhow::Result<String> {
@@ -168,12 +156,6 @@ impl Session {
         };
         read_passphrase_file(path).map(Some)
     }
-}
-
-pub fn build_wallet(client: Client, store: Store, key_file: &KeyFile, seed: [u8; 32]) -> Wallet {
-    let wallet = Wallet::new(client, Keys::from_seed(seed))
-        .with_reserved_coins(move || list_reserved_coins(&store).map_err(io::Error::other));
-    if key_file.has_descriptor_address { wallet.with_descriptor_key() } else { wallet }
 }
 
 /// Reads a line from the terminal, without echo.

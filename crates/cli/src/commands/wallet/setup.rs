@@ -8,11 +8,11 @@ use tovana_client::{Client, Network, Wallet};
 use tovana_keys::{Keys, format_mnemonic, parse_mnemonic};
 use tovana_node::genesis::NETWORK_FILE_NAME;
 use tovana_node::key_file::create_secret_file;
+use tovana_wallet::Engine;
 
+use super::files::create_private_directory;
 use super::key_file::KeyFile;
 use super::session::{Session, prompt_secret};
-use super::spare::ensure_spare;
-use super::store::create_private_directory;
 use crate::base_address::describe_addresses;
 
 #[derive(clap::Args)]
@@ -60,7 +60,7 @@ pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyho
     session.console.print_result(&value, text)?;
     if let Some(network) = network {
         let wallet = Wallet::new(Client::new(network)?, Keys::from_seed(seed));
-        ensure_spare(&wallet, &session.open_store(wallet.get_client())).await;
+        Engine::open(session.open_store().await?, wallet).request_spares(1).await;
     }
     Ok(())
 }
