@@ -107,7 +107,8 @@ async fn withdrawals_are_split_paid_once_for_a_key_and_independent_of_their_nonc
     let small = ["withdraw", "5000", &format!("--fee={fee}")];
     tokio::join!(first.store_command(&small), third.store_command(&small));
     second.run_wallet(&["send", &derive_recipient(1).to_string(), "1"]).await;
-    tokio::join!(first.run_wallet(&["resume"]), third.run_wallet(&["exit"]));
+    // Either device may also report the other's withdrawal.
+    tokio::join!(first.list_results(&["resume"]), third.list_results(&["exit"]));
 
     let withdraw = [
         "withdraw",

@@ -150,8 +150,8 @@ async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
         }
         counts.into_iter().min_by_key(|(operators, watchers)| operators + watchers).unwrap()
     };
-    // The second connection gives the certificate to the watcher.
-    assert_eq!(count_connections(&["send", &recipient, "1"]).await, (1, 1));
+    // The watcher's signature comes with the receipt, so one connection is enough.
+    assert_eq!(count_connections(&["send", &recipient, "1"]).await, (1, 0));
     // The list of unpaid withdrawals has no proof, so `f + 1` nodes must agree on it.
     let (operator_connections, watcher_connections) = count_connections(&["balance"]).await;
     assert_eq!(operator_connections + watcher_connections, 2);
@@ -160,7 +160,7 @@ async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
     let (hints, mut remembered) = (hints.unwrap(), devnet.list_operators());
     remembered.retain(|&node| hints.contains(&devnet.get_address(node).to_string()));
     devnet.kill_nodes(&remembered);
-    assert_eq!(count_connections(&["send", &recipient, "1"]).await, (1, 1));
+    assert_eq!(count_connections(&["send", &recipient, "1"]).await, (1, 0));
     let fees = sum_transfer_fees(&devnet, 12, 1);
     user.wait_for_balance("balance", STARTING_BALANCE - 12 - fees).await;
 }

@@ -242,7 +242,8 @@ pub async fn check_imported_payments(store: &SqliteStore, request: &Request) -> 
                 || request.key.as_ref() == Some(&record.id)
                 || !record.rows.iter().any(|row| payees.contains(&row.terms.payee)),
             "nothing was sent: an earlier release has left the {record} unfinished, which has the \
-             same payee; run `tovana wallet resume {argument}` or `tovana wallet cancel {argument}` first"
+             same payee; run `tovana wallet resume {argument}` or `tovana wallet cancel {argument}` first, or \
+             pass --new if this is another payment"
         );
     }
     Ok(())
