@@ -56,16 +56,7 @@ impl Wallet {
         Ok(coins)
     }
 
-    /// Sums the coins under both keys, those in the mempool included.
-    pub async fn get_base_balance(&self) -> Result<Amount, ClientError> {
-        let mut balance = Amount::ZERO;
-        for key in self.list_base_keys() {
-            let summary = self.client.summarize_coins(key.get_output_key()).await?;
-            balance = balance.saturating_add(summary.balance.to_protocol());
-        }
-        Ok(balance)
-    }
-
+    /// Sums the coins under both keys.
     pub async fn read_base_balance(&self) -> Result<crate::BaseBalance, ClientError> {
         let keys =
             Vec::from_iter(self.list_base_keys().into_iter().map(|key| key.get_output_key()));

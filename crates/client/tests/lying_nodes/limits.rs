@@ -65,16 +65,21 @@ async fn unread_streams_do_not_block_other_requests() {
     }
 }
 
+async fn sum_base_coins(wallet: &tovana_client::Wallet) -> Amount {
+    let balance = wallet.read_base_balance().await.unwrap();
+    balance.confirmed.saturating_add(balance.unconfirmed)
+}
+
 #[tokio::test]
 async fn exit_spends_no_more_than_its_amount_on_base_fees() {
     let fixture = Fixture::start().await;
     fixture.set_fee_rate(40_000).await;
-    let balance = fixture.wallet.get_base_balance().await.unwrap();
+    let balance = sum_base_coins(&fixture.wallet).await;
     let exits = fixture.start_exits(1).await;
     // The third attempt is the first that may spend coins, and no node relays.
     let wait_for_attempts = async {
         while fixture.chain.lock().relay_indexes.len() < 30 {
-            assert_eq!(fixture.wallet.get_base_balance().await.unwrap(), balance);
+            assert_eq!(sum_base_coins(&fixture.wallet).await, balance);
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
@@ -112,7 +117,7 @@ async fn wallet_downloads_few_outputs_of_strangers_and_reports_its_whole_balance
     let coins = wallet.list_free_coins(&[]).await.unwrap();
     assert_eq!(coins.len(), 2_000);
     assert!(coins.iter().any(|coin| coin.amount.to_sat() == 1_000_000));
-    assert_eq!(wallet.get_base_balance().await.unwrap(), Amount(1_005_000));
+    assert_eq!(sum_base_coins(&wallet).await, Amount(1_005_000));
 }
 
 #[tokio::test]
