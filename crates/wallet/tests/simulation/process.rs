@@ -300,6 +300,10 @@ impl Transport for Process {
         self.world.lock().seen_actions.extend_from_slice(actions);
         let mut answer = self.send_request().await.ok().map(|_| Ok(()));
         for (index, signed) in actions.iter().enumerate() {
+            // A submission may span several blocks, and its process may be killed between two.
+            if index > 0 && self.send_request().await.is_err() {
+                answer = None;
+            }
             if answer == Some(Ok(())) {
                 answer = self.wait_for_receipt(signed).await;
                 submitted.included_indexes.extend((answer == Some(Ok(()))).then_some(index));
