@@ -46,7 +46,6 @@ pub struct Client {
     /// Whether a certified root may stand for the current state of an account.
     pub(crate) trusts_quorum: bool,
     pub(crate) interrupts_requests: bool,
-    pub(crate) requires_every_watcher: bool,
     pub(crate) requires_custody: bool,
     timeout: Duration,
 }
@@ -70,7 +69,6 @@ impl Client {
             takeover_scan: Arc::default(),
             trusts_quorum: true,
             interrupts_requests: false,
-            requires_every_watcher: false,
             requires_custody: true,
             timeout: DEFAULT_TIMEOUT,
             network: Arc::new(network),

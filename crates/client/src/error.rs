@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tovana_protocol::{Address, Amount, BaseHeight, OperationId};
+use tovana_protocol::{Address, Amount, OperationId};
 
 use crate::api::batch::MAX_BATCH_OPERATIONS;
 use crate::api::{ApiError, ErrorCode};
@@ -41,12 +41,6 @@ pub enum ClientError {
     Unacknowledged { id: OperationId, timeout: Duration, last_error: String },
     #[error("nonce {nonce} is used by another operation, so this one can never execute")]
     Superseded { nonce: u64 },
-    #[error(
-        "the transfer of {amount} to {recipient} lost its nonce, and was dropped: nonce {nonce} is an \
-         equal transfer, which a copy of this wallet may have made for it. Send it again only if \
-         that is another payment"
-    )]
-    PossibleRepeat { nonce: u64, recipient: Address, amount: Amount },
     #[error("the nodes do not show which action used nonce {nonce}")]
     UnknownAction { nonce: u64 },
     #[error("balance {balance} is below the required {required}")]
@@ -61,8 +55,6 @@ pub enum ClientError {
     InsufficientCoins { total: Amount, required: Amount },
     #[error("paying {required} takes {coin_count} base coins; one transaction spends {max_count}")]
     TooManyCoins { required: Amount, coin_count: usize, max_count: usize },
-    #[error("the withdrawal with nonce {nonce} was not paid, and has been refunded")]
-    Refunded { nonce: u64 },
     #[error("the withdrawal with nonce {nonce} cannot execute, because an earlier one has failed")]
     Blocked { nonce: u64 },
     #[error("the statement entry at cursor {cursor} does not continue from balance {balance}")]
@@ -87,51 +79,9 @@ pub enum ClientError {
     #[error("{field} has {byte_count} bytes; expected 1 to {max_count}")]
     InvalidLength { field: &'static str, byte_count: usize, max_count: usize },
     #[error(
-        "the payment with nonce {nonce} has the same idempotency key or name, and another payee, \
-         amount or reference"
-    )]
-    KeyReused { nonce: u64 },
-    #[error(
-        "nonce {nonce} withdrew a row under this idempotency key, and the nodes show no record of it. \
-         Try again"
-    )]
-    MissingRecord { nonce: u64 },
-    #[error(
-        "another version of the batch with this idempotency key is partly withdrawn, with nonce \
-         {nonce}, and its other rows may execute until base height {deadline}; finish that version \
-         first"
-    )]
-    UnfinishedVersion { nonce: u64, deadline: BaseHeight },
-    #[error(
         "the amounts take {count} withdrawals of at most {limit}; the limit is {MAX_BATCH_OPERATIONS}"
     )]
     TooManyWithdrawals { count: u64, limit: Amount },
-    #[error(
-        "the balance does not cover the withdrawal, which can still execute until base height \
-         {deadline}"
-    )]
-    Unfunded { deadline: BaseHeight },
-    #[error(
-        "the withdrawal did not execute by base height {deadline}, and the operators' unsettled \
-         log may hold it; resuming it renews its deadline if the balance covers it"
-    )]
-    DeadlinePassed { deadline: BaseHeight },
-    #[error(
-        "the withdrawal with nonce {nonce} has expired or lost its nonce, but it may have executed \
-         before: a watcher with a live lease does not answer, and the other watchers may lie"
-    )]
-    UnconfirmedFailure { nonce: u64 },
-    #[error(
-        "the withdrawal with nonce {nonce} may have replaced this row, whose signature is not \
-         revoked yet, and expires at base height {deadline}: {reason}"
-    )]
-    Unrevoked { nonce: u64, deadline: BaseHeight, reason: String },
-    #[error(
-        "the withdrawal of {amount} to {} was not sent again, because no node shows whether another \
-         device has withdrawn that row: {reason}",
-        tovana_keys::format_base_address(*.destination)
-    )]
-    Uncompared { amount: Amount, destination: tovana_protocol::base::OutputKey, reason: String },
     #[error("the deposit cannot confirm: {0}")]
     DepositConflict(Conflict),
     #[error("the base payment cannot confirm: {0}")]
@@ -143,8 +93,6 @@ pub enum ClientError {
     MissingParent { txid: tovana_protocol::base::Txid },
     #[error("cannot list the base coins that unfinished work has reserved")]
     ReservedCoins(#[source] std::io::Error),
-    #[error("cannot save the payroll's progress")]
-    Save(#[source] std::io::Error),
     #[error(transparent)]
     Deposit(#[from] tovana_bridge::DepositError),
     #[error(transparent)]
@@ -186,19 +134,12 @@ impl ClientError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Refused(error) => Some(error.code),
-            Self::Unavailable { .. }
-            | Self::Unproved { .. }
-            | Self::MissingRecord { .. }
-            | Self::UnfinishedVersion { .. } => Some(ErrorCode::Unavailable),
-            Self::Unacknowledged { .. }
-            | Self::DeadlinePassed { .. }
-            | Self::UnconfirmedFailure { .. } => Some(ErrorCode::Timeout),
+            Self::Unavailable { .. } | Self::Unproved { .. } => Some(ErrorCode::Unavailable),
+            Self::Unacknowledged { .. } => Some(ErrorCode::Timeout),
             Self::Superseded { .. } => Some(ErrorCode::NonceUsed),
-            Self::InsufficientBalance { .. }
-            | Self::Unfunded { .. }
-            | Self::InsufficientCoins { .. } => Some(ErrorCode::InsufficientBalance),
-            Self::PossibleRepeat { .. } => Some(ErrorCode::DuplicatePayment),
-            Self::KeyReused { .. } => Some(ErrorCode::IdempotencyKeyReused),
+            Self::InsufficientBalance { .. } | Self::InsufficientCoins { .. } => {
+                Some(ErrorCode::InsufficientBalance)
+            }
             Self::InvalidAmount(_) | Self::TooManyWithdrawals { .. } => {
                 Some(ErrorCode::InvalidAmount)
             }

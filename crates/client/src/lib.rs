@@ -46,10 +46,8 @@ pub use tovana_api::{self as api, BodyError, Devnet, Network, NodeEntry, read_bo
 pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
-    Conflict, DepositProgress, FinalConnector, IdempotencyKey, KeyLock, KeyedPayer, PaymentLabel,
-    PaymentOutcome, PayrollEntry, PendingDeposit, PendingWithdrawal, Posting, RandomizedSigner,
-    RowOutcome, RunIdentity, SpareConnector, TransferQuote, Wallet, WithdrawalLocks,
-    WithdrawalProgress, WithdrawalRow, WithdrawalRun,
+    Conflict, DepositProgress, IdempotencyKey, PendingDeposit, Posting, RandomizedSigner,
+    TransferQuote, Wallet, WithdrawalProgress,
 };
 pub use watcher_accounts::WatcherAccount;
 pub use watchers::UnsafeVault;

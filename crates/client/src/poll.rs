@@ -8,9 +8,9 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use futures::StreamExt as _;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt as _, TryFutureExt as _};
 use tovana_platform::time::{Instant, sleep, timeout};
 
 use crate::api::{ApiError, ErrorCode};
@@ -81,26 +81,6 @@ impl Client {
     ) -> Vec<T> {
         let answers = self.get_nodes().iter().map(|node| timeout(node_timeout, ask(node.clone())));
         join_all(answers).await.into_iter().flatten().flatten().collect()
-    }
-
-    /// Like [`Self::ask_all`], for a client that is restricted to watchers. With
-    /// `requires_every_watcher`, it fails if one with a live lease does not answer.
-    pub(crate) async fn ask_watchers<T, Answer: Future<Output = Result<T, NodeError>>>(
-        &self,
-        ask: impl Fn(NodeClient) -> Answer,
-    ) -> Result<Vec<T>, ClientError> {
-        let ask = |node: NodeClient| {
-            let address = node.get_entry().address;
-            ask(node).map_ok(move |answer| (address, answer))
-        };
-        let start = Instant::now();
-        let (responders, answers): (Vec<_>, Vec<_>) =
-            self.ask_all(READ_TIMEOUT, ask).await.into_iter().unzip();
-        // With no answer, the caller polls until the timeout.
-        if self.requires_every_watcher && (1..self.get_nodes().len()).contains(&answers.len()) {
-            self.check_responders(&responders, start.elapsed()).await?;
-        }
-        Ok(answers)
     }
 
     /// Returns the first answer in one pass over the nodes.
@@ -175,7 +155,7 @@ impl Poll {
                 let get_address = |&index: &usize| client.get_nodes()[index].get_entry().address;
                 let responders: Vec<_> = tally.watcher_votes.keys().map(get_address).collect();
                 let answer = tally.decide_by_watcher(elapsed)?;
-                let is_safe = !client.requires_every_watcher && answer.as_ref().is_ok_and(is_safe);
+                let is_safe = answer.as_ref().is_ok_and(is_safe);
                 if !is_complete && !is_safe {
                     Box::pin(client.check_responders(&responders, elapsed)).await?;
                 }

@@ -17,8 +17,8 @@ use tovana_protocol::{Address, Amount, Header};
 pub use self::export::open_statement_file;
 pub use self::export::{StatementCsv, format_time};
 use crate::api::{
-    BalanceQuery, EntryKind, HeaderQuery, StatementDigest, StatementEntry, StatementPage,
-    StatementQuery, route,
+    BalanceQuery, HeaderQuery, StatementDigest, StatementEntry, StatementPage, StatementQuery,
+    route,
 };
 use crate::poll::Poll;
 use crate::queries::MAX_TIME_DIFFERENCE_MS;
@@ -26,8 +26,6 @@ use crate::takeovers::Numbering::Cursors;
 use crate::takeovers::TakeoverScan;
 use crate::{Client, ClientError, NodeClient, NodeError, Takeovers, VerificationError};
 
-/// Nodes whose newest blocks are this close in time agree on the end of the log.
-const MAX_HEAD_DIFFERENCE_MS: u64 = 1_000;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 /// A full page takes a node much longer than a receipt does.
 const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -88,42 +86,6 @@ impl Client {
             );
         }
         Ok(Statement { client: self.clone(), filter, end_cursor, takeovers, balance })
-    }
-
-    /// Lists the entries of the forced exits that have debited `account` since `start_ms`, and after
-    /// its last debit below `first_nonce`. Unlike a statement, it also reads a log that has stopped.
-    pub async fn list_executed_exits(
-        &self,
-        account: Address,
-        first_nonce: u64,
-        start_ms: u64,
-    ) -> Result<Vec<StatementEntry>, ClientError> {
-        let mut end_ms = None;
-        if !self.read_account(account).await?.is_proved {
-            let ask = |node: NodeClient| async move {
-                Ok(node.call(&route::GET_STATUS, &[], &()).await?.timestamp_ms)
-            };
-            let is_close =
-                |left: &u64, right: &u64| left.abs_diff(*right) <= MAX_HEAD_DIFFERENCE_MS;
-            let poll = Poll::for_read(self, self.get_honest_threshold());
-            end_ms = Some(poll.run(self, ask, is_close).await?);
-        }
-        let start_ms = Some(start_ms.min(end_ms.unwrap_or(u64::MAX))).filter(|it| *it > 0);
-        let account = Some(account);
-        let filter = StatementFilter { account, start_ms, end_ms, ..StatementFilter::default() };
-        let (mut statement, mut exits) = (self.open_statement(filter).await?, Vec::new());
-        while let Some(entries) = statement.read_page().await? {
-            // The post of a withdrawal that had executed debits nothing.
-            for entry in entries.into_iter().filter(|entry| entry.change.debit > Amount::ZERO) {
-                // An exit that used no nonce has a very high one, so only its position dates it.
-                if entry.cause.nonce.is_some_and(|nonce| nonce < first_nonce) {
-                    exits.clear();
-                } else if entry.change.kind == EntryKind::Exit {
-                    exits.push(entry);
-                }
-            }
-        }
-        Ok(exits)
     }
 
     /// Returns the last block before `before_ms`. A certificate keeps a liar from naming a later

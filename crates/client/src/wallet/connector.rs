@@ -7,54 +7,17 @@
 use std::time::Duration;
 
 use bitcoin::Transaction;
-use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
-use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
+use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{OutputKey, TxOut};
-use tovana_protocol::{Amount, BaseHeight, Connector, Digest};
+use tovana_protocol::{Amount, BaseHeight, Connector};
 
-use super::{Wallet, WithdrawalRow};
+use super::Wallet;
 use crate::api::{ConnectorRequest, ErrorCode, SpareConnectorRequest, route};
 use crate::base_ledger::{PollTimer, count_confirmations};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
 /// How long a supplier has before another is asked.
 const SUPPLIER_BLOCKS: u32 = 3;
-
-/// Names the connector of a future withdrawal. It is no secret, and losing it costs only time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SpareConnector {
-    /// With the wallet's seed, it gives the connector's key.
-    salt: Digest,
-    /// The only account nonce at which the spare is used. Two withdrawals that share a connector
-    /// can both be debited for one payment, and this rules that out even for a copied wallet.
-    nonce: u64,
-}
-
-/// A final connector and its key. Signing consumes it, so it serves one withdrawal.
-#[derive(Debug)]
-pub struct FinalConnector {
-    pub(super) connector: Connector,
-    pub(super) key: BaseKey,
-}
-
-impl SpareConnector {
-    /// `nonce` is the account's next.
-    pub fn generate(nonce: u64) -> Self {
-        Self { salt: Digest(rand::random()), nonce }
-    }
-
-    /// Keeps the spare usable after its holder has itself executed `transfer_count` transfers.
-    #[must_use]
-    pub fn skip_transfers(self, transfer_count: u64) -> Self {
-        Self { nonce: self.nonce.saturating_add(transfer_count), ..self }
-    }
-
-    pub fn is_usable_at(&self, nonce: u64) -> bool {
-        self.nonce == nonce
-    }
-}
 
 impl Client {
     /// Asks a node to create a connector under `key`, unless the base ledger has one. It is final
@@ -71,12 +34,6 @@ impl Client {
 }
 
 impl Wallet {
-    /// Asks a node to create the connector, unless the base ledger has it. It is final about 6
-    /// blocks later. If the node does nothing, the withdrawal asks again, and waits.
-    pub async fn request_spare_connector(&self, spare: &SpareConnector) -> Result<(), ClientError> {
-        self.client.request_spare_key(self.derive_key(spare).get_output_key()).await
-    }
-
     /// Returns the connector under `key` if it is final.
     pub async fn find_final_connector(
         &self,
@@ -85,48 +42,6 @@ impl Wallet {
         Ok(match self.find_connector(key).await? {
             ConnectorState::Final(connector) => Some(connector),
             _ => None,
-        })
-    }
-
-    /// Whether the spare is final, so that a withdrawal can be signed at once.
-    pub async fn is_spare_final(&self, spare: &SpareConnector) -> Result<bool, ClientError> {
-        let found = self.find_connector(self.derive_key(spare).get_output_key()).await?;
-        Ok(matches!(found, ConnectorState::Final(_)))
-    }
-
-    /// Has the connector created if needed, and waits until it is final. If `spare` was ever stored,
-    /// sign the result only under a nonce at which `spare` is usable.
-    pub async fn obtain_connector(
-        &self,
-        spare: &SpareConnector,
-    ) -> Result<FinalConnector, ClientError> {
-        self.obtain_connector_within(spare, self.client.get_parameters().min_withdrawal_fee).await
-    }
-
-    /// Like [`Self::obtain_connector`], for each of `rows`. If no node supplies one, the wallet pays
-    /// a base fee of at most the row's amount or `fee`, whichever is more.
-    pub async fn obtain_connectors(
-        &self,
-        spares: &[SpareConnector],
-        rows: &[WithdrawalRow],
-        fee: Amount,
-    ) -> Result<Vec<FinalConnector>, ClientError> {
-        let mut requests = Vec::new();
-        for (spare, row) in spares.iter().zip(rows) {
-            requests.push(self.obtain_connector_within(spare, row.amount.max(fee)));
-        }
-        try_join_all(requests).await
-    }
-
-    pub(super) async fn obtain_connector_within(
-        &self,
-        spare: &SpareConnector,
-        max_fee: Amount,
-    ) -> Result<FinalConnector, ClientError> {
-        let key = self.derive_key(spare);
-        Ok(FinalConnector {
-            connector: self.wait_for_connector(key.get_output_key(), max_fee).await?,
-            key,
         })
     }
 
@@ -200,10 +115,6 @@ impl Wallet {
         }
         let (outpoint, amount) = (coin.outpoint.to_protocol(), coin.amount.to_protocol());
         Ok(ConnectorState::Final(Connector { outpoint, key, amount }))
-    }
-
-    fn derive_key(&self, spare: &SpareConnector) -> BaseKey {
-        BaseKey::from_secret(&self.keys.derive_secret("connector", &spare.salt.0))
     }
 
     async fn ask_watchers(&self, request: &ConnectorRequest) -> Result<(), ClientError> {

@@ -1,8 +1,6 @@
-//! One user's account: transfers, deposits and withdrawals.
-//!
-//! Each has two steps. The first signs, and returns a value that can be serialized. The second
-//! carries that value out, and may be repeated. A caller that stores the value in between
-//! survives a crash without losing money or paying twice.
+//! The single steps of one user's payments: signatures, base coins, vault certificates, connectors
+//! and posts. Nothing here is stored, so a repeat after a crash pays again. The engine in
+//! `tovana-wallet` combines these steps into payments that are made once.
 
 mod base_payment;
 mod coins;
@@ -12,40 +10,26 @@ mod deposit;
 mod deposit_funding;
 mod deposit_tracker;
 mod identity;
-mod keyed_exit;
-mod keyed_payroll;
-mod payroll;
 mod posted_exits;
 mod posting;
 mod quote;
 mod signer;
 mod unpaid;
-mod validity;
-mod withdrawal;
-mod withdrawal_history;
-mod withdrawal_keys;
-mod withdrawal_locks;
-mod withdrawal_rows;
-mod withdrawal_run;
-mod withdrawal_tracker;
 
 use tovana_keys::{BaseKey, Keys};
-use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction};
+use tovana_protocol::{
+    Action, Address, Amount, Operation, Payment, PaymentIdentity, PaymentKind, Receipt,
+    SignedAction,
+};
 
 pub use self::conflict::Conflict;
-pub use self::connector::{FinalConnector, SpareConnector};
 pub use self::deposit::{DepositProgress, PendingDeposit};
+pub use self::identity::IdempotencyKey;
 use self::identity::InstanceSalt;
-pub use self::identity::{IdempotencyKey, PaymentLabel};
-pub use self::keyed_payroll::{KeyedPayer, PaymentOutcome};
-pub use self::payroll::PayrollEntry;
 pub use self::posting::Posting;
 pub use self::quote::TransferQuote;
 pub use self::signer::RandomizedSigner;
-pub use self::withdrawal::{PendingWithdrawal, WithdrawalProgress};
-pub use self::withdrawal_locks::{KeyLock, WithdrawalLocks};
-pub use self::withdrawal_rows::WithdrawalRow;
-pub use self::withdrawal_run::{RowOutcome, RunIdentity, WithdrawalRun};
+pub use self::unpaid::WithdrawalProgress;
 use crate::api::{Account, ErrorCode};
 use crate::{Client, ClientError};
 
@@ -70,14 +54,6 @@ impl Wallet {
             salt: InstanceSalt::generate(),
             reserved_coins: std::sync::Arc::new(|| Ok(Vec::new())),
         }
-    }
-
-    /// If too few operators answer, every read then needs each watcher with a live lease. Use it
-    /// where a hidden withdrawal would be paid again.
-    #[must_use]
-    pub fn require_every_watcher(mut self) -> Self {
-        self.client.requires_every_watcher = true;
-        self
     }
 
     #[must_use]
@@ -165,16 +141,14 @@ impl Wallet {
         recipient: Address,
         amount: Amount,
     ) -> Result<Receipt, ClientError> {
-        Ok(self.pay(recipient, amount, PaymentLabel::default()).await?.receipt)
-    }
-
-    /// One node's proof may be a few seconds old, so only the nodes' agreement refuses a payment.
-    async fn check_balance(&self, account: &Account, required: Amount) -> Result<(), ClientError> {
-        if account.balance >= required {
-            return Ok(());
-        }
-        let balance = self.client.get_agreed_account(account.address).await?.balance;
-        let error = ClientError::InsufficientBalance { balance, required };
-        (balance >= required).then_some(()).ok_or(error)
+        tovana_keys::check_recipient(recipient)?;
+        let action = if self.client.has_payment_identities() {
+            let (identity, kind) =
+                (PaymentIdentity::Salt(self.salt.0), PaymentKind::Transfer { recipient, amount });
+            Action::Pay(Payment { identity, reference: String::new(), kind }.into())
+        } else {
+            Action::Transfer { recipient, amount }
+        };
+        self.execute_action(action).await
     }
 }

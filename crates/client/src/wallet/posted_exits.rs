@@ -9,7 +9,6 @@ use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{OutPoint, Tag, Txid};
 use tovana_protocol::{Address, BaseHeight, Operation, SignedAction, decode};
 
-use super::{KeyLock, PaymentLabel, PendingWithdrawal};
 use crate::api::{MAX_LISTED_WITHDRAWALS, route};
 use crate::base_ledger::count_confirmations;
 use crate::poll::{Poll, READ_TIMEOUT};
@@ -21,29 +20,6 @@ const CONCURRENT_READ_COUNT: usize = 16;
 type PostSource = (NodeClient, BaseHeight);
 
 impl Client {
-    /// Lists the unpaid exits of `sender` that are posted, or in the mempool. The base ledger and the
-    /// sender's signature confirm each. They are watch-only, because a post needs no new signature.
-    /// An exit that executes during this call may be missing, so read the unpaid ones afterwards.
-    pub async fn list_posted_exits(
-        &self,
-        sender: Address,
-    ) -> Result<Vec<PendingWithdrawal>, ClientError> {
-        let (exits, signed_height) =
-            (self.list_signed_posts(sender).await?, self.get_base_tip().await?);
-        let build_pending = |signed: SignedAction| {
-            Some(PendingWithdrawal {
-                nonce: signed.nonce,
-                withdrawal: signed.action.get_withdrawal()?.clone(),
-                signed_height,
-                is_forced: false,
-                is_watch_only: true,
-                label: PaymentLabel::from_action(&signed.action),
-                lock: KeyLock::from_action(&signed.action),
-            })
-        };
-        Ok(exits.into_iter().filter_map(build_pending).collect())
-    }
-
     /// Lists the unpaid exits of `sender` that are posted, or in the mempool. The base ledger and the
     /// sender's signature confirm each. An exit that executes during this call may be missing, so
     /// read the debited ones afterwards.
@@ -69,7 +45,7 @@ impl Client {
     }
 
     /// Lists the posts of `sender` in the mempool, and in the blocks that no settled log has imported.
-    pub(super) async fn list_exit_posts(
+    async fn list_exit_posts(
         &self,
         sender: Address,
     ) -> Result<Vec<(Vec<Txid>, Option<PostSource>)>, ClientError> {

@@ -29,7 +29,7 @@ pub struct Posting {
     /// The last of those transactions.
     own_transaction: Option<Transaction>,
     /// The block that holds the operation, as of the last poll.
-    pub(super) height: Option<BaseHeight>,
+    height: Option<BaseHeight>,
 }
 
 impl Posting {

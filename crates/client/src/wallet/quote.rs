@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_protocol::{Address, Amount};
 
-use super::{PayrollEntry, Wallet, WithdrawalRow};
 use crate::api::{Account, MAX_LISTED_ACCOUNTS, route};
 use crate::poll::Poll;
 use crate::{Client, ClientError, NodeClient};
@@ -47,29 +46,7 @@ impl Client {
         (fee <= limit).then_some(fee).ok_or(ClientError::FeeExceedsAmount { fee, amount })
     }
 
-    /// Like [`Self::select_fee`], for each of `rows`, whose mean amount is the limit.
-    pub async fn select_withdrawal_fee(
-        &self,
-        given: Option<Amount>,
-        rows: &[WithdrawalRow],
-    ) -> Result<Amount, ClientError> {
-        let total = rows.iter().map(|row| row.amount).fold(Amount::ZERO, Amount::saturating_add);
-        let mean_amount = Amount(total.0 / rows.len().max(1) as u64);
-        self.select_fee(given, self.quote_row_fee(rows), mean_amount).await
-    }
-
-    /// An operator need front no more than `max_vault_amount`, so rows with a larger total may be
-    /// paid one by one, and cannot share a base fee.
-    pub(super) async fn quote_row_fee(
-        &self,
-        rows: &[WithdrawalRow],
-    ) -> Result<Amount, ClientError> {
-        let total = Amount::checked_sum(rows.iter().map(|row| row.amount));
-        let is_shared = total.is_some_and(|total| total <= self.get_parameters().max_vault_amount);
-        self.quote_withdrawal_fee(if is_shared { rows.len() } else { 1 }).await
-    }
-
-    pub(super) fn compute_fee(&self, transfer_count: usize, record_count: usize) -> Amount {
+    fn compute_fee(&self, transfer_count: usize, record_count: usize) -> Amount {
         let fees = self.get_rules().get_fees();
         let multiply = |fee: Amount, count| Amount(fee.0.saturating_mul(count as u64));
         multiply(fees.transfer_fee, transfer_count)
@@ -97,30 +74,5 @@ impl Client {
         let counts: Vec<_> =
             stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await?;
         Ok(counts.into_iter().sum())
-    }
-}
-
-impl Wallet {
-    /// Checks that `account` can pay `entries` and their fees.
-    pub(super) async fn check_transfers(
-        &self,
-        account: &Account,
-        entries: Vec<&PayrollEntry>,
-        has_new_key: bool,
-    ) -> Result<(), ClientError> {
-        let total =
-            entries.iter().map(|entry| entry.amount).fold(Amount::ZERO, Amount::saturating_add);
-        let add_fee = |account_count| {
-            total.saturating_add(
-                self.client.compute_fee(entries.len(), account_count + usize::from(has_new_key)),
-            )
-        };
-        let mut required = add_fee(0);
-        if required.max(account.balance) < add_fee(entries.len()) {
-            let recipients: Vec<_> = entries.iter().map(|entry| entry.recipient).collect();
-            let vote_count = self.client.get_honest_threshold();
-            required = add_fee(self.client.count_new_accounts(&recipients, vote_count).await?);
-        }
-        self.check_balance(account, required).await
     }
 }

@@ -1,12 +1,34 @@
 //! What the nodes show of an account's withdrawals that the ledger has debited.
 
 use futures::future::join_all;
-use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Address, BaseHeight, Operation, SignedAction};
+use serde::Serialize;
+use tovana_protocol::base::{OutPoint, Txid};
+use tovana_protocol::{Address, BaseHeight, Operation, Receipt, SignedAction};
 
 use crate::api::{MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal, route};
 use crate::poll::READ_TIMEOUT;
 use crate::{Client, ClientError, NodeClient};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case", tag = "event")]
+pub enum WithdrawalProgress {
+    Acknowledged {
+        receipt: Box<Receipt>,
+    },
+    /// The withdrawal has become a forced exit.
+    Escalating {
+        tip: BaseHeight,
+    },
+    /// The forced exit is final on the base ledger.
+    Posted {
+        txid: Txid,
+    },
+    /// `confirmation_count` is 0 in the mempool, and may fall after a reorg.
+    Paid {
+        txid: Txid,
+        confirmation_count: u32,
+    },
+}
 
 impl Client {
     /// Lists the unpaid withdrawals of `sender`, each with its logged action if a node has that. A

@@ -103,11 +103,14 @@ pub async fn list_untracked_withdrawals(
     let mut unpaid = unpaid.context("cannot ask the network for unpaid withdrawals")?;
     let debited_count = unpaid.len();
     if includes_posted {
-        let posted = client.list_posted_exits(address).await.map_err(Into::into);
+        let posted = client.list_signed_posts(address).await.map_err(Into::into);
         let posted = session.console.warn_on_error(posted).unwrap_or_default().into_iter();
-        unpaid.extend(
-            posted.map(|it| UnpaidWithdrawal { nonce: it.nonce, withdrawal: it.withdrawal }),
-        );
+        unpaid.extend(posted.filter_map(|it| {
+            Some(UnpaidWithdrawal {
+                nonce: it.nonce,
+                withdrawal: it.action.get_withdrawal()?.clone(),
+            })
+        }));
     }
     if unpaid.is_empty() {
         return Ok(Vec::new());
