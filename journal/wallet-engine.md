@@ -41,7 +41,9 @@ stops every row for 10 or 110, because each row requires the lock's digest to be
 
 **Making a payroll immutable on the ledger** needs a commitment to the whole file. An extra transfer would cost a fee
 and a statement row, and a half-paid payroll of a released wallet would lack it. So only the store refuses a file that
-has gained rows. A device that lacks the payment pays the added rows, and no row twice.
+has gained rows. A device that lacks the payment pays the added rows, and no row twice. For the same reason its `lookup` cannot
+tell a finished payroll from a partly paid one. The first version called both paid. Now both are open, except after exactly one row,
+which is the same operation as a single transfer.
 
 **A deposit's key.** A depositor may have no side balance, so it cannot write a key record.
 
@@ -53,7 +55,10 @@ has gained rows. A device that lacks the payment pays the added rows, and no row
 | **A marker output, and spend the funding coin of every visible marker** | Chosen. It costs one more base fee. |
 
 Each device broadcasts its funding before it lists the markers, so at least one of two sees the other, and their
-deposits conflict. One case stays: if a keyed deposit is never certified, and a deposit of the same amount without a key
+deposits conflict. A cancellation spends the funding coin into a single output, which ends the key on every device. A key
+without a funding is cancelled on the side ledger, so a device reads that key after its funding, and a cancellation reads the
+base ledger after its marker. The first version lacked both, and a model that did not write it made a cancelled deposit
+execute. One case stays: if a keyed deposit is never certified, and a deposit of the same amount without a key
 then spends its funding coin, the key reports that deposit.
 
 **Pipelining.** Submitting the waiting payments in rounds is the simplest design, but adds up to one receipt's latency
@@ -90,4 +95,6 @@ reorder a cancellation and a posted exit, and no wallet can prevent that.
 
 `crates/wallet/tests/planted-bugs/run` plants each of these bugs, and the random schedules must report it.
 
-PLANTED
+| Patch | Bug | Schedules that report it, of 200 |
+|---|---|---|
+@@ROWS@@

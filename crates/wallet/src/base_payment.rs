@@ -232,30 +232,40 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     /// Spends the inputs of a deposit or a base payment back to the wallet. If the payment confirms
     /// first, it is followed to its end.
     pub(crate) async fn cancel_transaction(&self, record: &mut Record) -> Result<(), Error> {
-        let (wallet, inputs) = (self.get_coin_wallet()?, record.list_reserved_coins());
-        let (sequence, ancestors) = match &record.method {
-            Method::BasePayment { funding: Some(it), .. } => {
-                (it.transaction.input[0].sequence, it.ancestors.clone())
-            }
-            Method::Deposit { certified: Some(it), .. } => (Sequence::MAX, it.ancestors.clone()),
-            _ => return Ok(()),
+        let sequence = match &record.method {
+            Method::BasePayment { funding: Some(it), .. } => it.transaction.input[0].sequence,
+            _ => Sequence::MAX,
         };
         let min_fee = record.get_base_fee().unwrap_or_default().saturating_add(Amount(1));
-        let amount = record.rows[0].terms.amount;
-        let fee = wallet.get_client().quote_base_fee().await?.min(amount).max(min_fee);
-        let transaction = wallet.sign_replacement(&inputs, sequence, Vec::new(), fee).await?;
+        let rate = self.get_coin_wallet()?.get_client().quote_base_fee().await?;
+        let fee = rate.min(record.rows[0].terms.amount).max(min_fee);
+        if self.spend_back(&record.list_reserved_coins(), sequence, fee).await? {
+            record.fail_due_rows(&Failure::Cancelled);
+            return Ok(());
+        }
+        match record.method {
+            Method::Deposit { .. } => self.pay_deposit(record).await,
+            _ => self.pay_base(record).await,
+        }
+    }
+
+    /// Spends `inputs` into one coin of the wallet, and waits until that or a conflicting
+    /// transaction is final. Returns whether it was this one.
+    pub(crate) async fn spend_back(
+        &self,
+        inputs: &[OutPoint],
+        sequence: Sequence,
+        fee: Amount,
+    ) -> Result<bool, Error> {
+        let wallet = self.get_coin_wallet()?;
+        let transaction = wallet.sign_replacement(inputs, sequence, Vec::new(), fee).await?;
         let txid = transaction.compute_txid().to_protocol();
         let report_count =
             |confirmation_count| (self.on_event)(Event::Confirmed { txid, confirmation_count });
-        match wallet.complete_stored_payment(&transaction, &ancestors, report_count).await {
-            Ok(()) => record.rows[0].state = State::Failed(Failure::Cancelled),
-            Err(ClientError::PaymentConflict(_)) => match record.method {
-                Method::Deposit { .. } => self.pay_deposit(record).await?,
-                _ => self.pay_base(record).await?,
-            },
-            Err(error) => return Err(error.into()),
+        match wallet.complete_base_payment(&transaction, report_count).await {
+            Err(ClientError::PaymentConflict(_)) => Ok(false),
+            result => Ok(result.map(|()| true)?),
         }
-        Ok(())
     }
 }
 

@@ -249,7 +249,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let outcome = match error {
             _ if record.is_finished() => failure.map_or(Outcome::Paid, Outcome::Failed),
             Some(error) => Outcome::Open(error),
-            None if record.unlisted_state.is_some() && record.get_kind() != Kind::Transfer => {
+            None if record.unlisted_state.is_some()
+                && (!record.rows.is_empty() || record.get_kind() == Kind::Withdrawal) =>
+            {
                 Outcome::Open(Error::Unlisted)
             }
             None if record.list_states().any(State::is_due) => Outcome::Open(Error::Unexecuted),

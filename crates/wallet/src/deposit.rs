@@ -4,12 +4,13 @@
 //! *funding* transaction makes one coin for the deposit, and has an empty *marker* output under a
 //! base key that the idempotency key selects. A device broadcasts its funding, then lists the
 //! markers, and spends the coins of all of them. So the deposits of two devices conflict.
+//!
+//! A cancellation spends those coins into a single output, which ends the key on every device. A
+//! key without a funding is cancelled on the side ledger, which a device reads after its funding.
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Sequence};
 use tovana_client::api::ErrorCode;
-use tovana_client::{
-    ClientError, Coin, DepositProgress, IdempotencyKey, PendingDeposit, StatementFilter, Wallet,
-};
+use tovana_client::{ClientError, Coin, IdempotencyKey, PendingDeposit, StatementFilter, Wallet};
 use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{OutputKey, Tag, TxOut, Txid};
 use tovana_protocol::{Amount, DepositPurpose};
@@ -28,6 +29,9 @@ enum KeyUse {
     Deposited {
         txid: Txid,
         amount: Amount,
+    },
+    Cancelled {
+        txid: Txid,
     },
 }
 
@@ -52,13 +56,11 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
         wallet.check_deposit_amount(amount)?;
         if let Some(key) = *key {
-            if self.has_identities() && self.transport.read_key(key).await?.record.is_some() {
-                return Err(Error::KeyReused { id: record.id.clone() });
-            }
             match self.read_deposit_key(key, Some(record)).await? {
                 KeyUse::Funded(funded) => coins = funded,
-                KeyUse::Deposited { .. } => return Ok(Quote::default()),
+                _ => return Ok(Quote::default()),
             }
+            self.check_side_key(record).await?;
         }
         let fee = client.select_fee(request.fee, client.quote_base_fee(), amount).await?;
         let max_fee = request.max_fee.unwrap_or(PendingDeposit::compute_max_fee(amount, fee));
@@ -110,8 +112,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             }
             Err(error) if error.get_code() == Some(ErrorCode::InvalidDeposit) => {
                 if let Some(key) = key
-                    && let KeyUse::Deposited { .. } =
-                        self.read_deposit_key(key, Some(record)).await?
+                    && !matches!(self.read_deposit_key(key, Some(record)).await?, KeyUse::Funded(_))
                 {
                     return self.follow_other_deposit(record).await;
                 }
@@ -123,7 +124,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         Ok(())
     }
 
-    /// Returns `None` if the key has a deposit already.
+    /// Returns `None` if the key has a deposit or a cancellation already.
     async fn certify_deposit(&self, record: &Record) -> Result<Option<PendingDeposit>, Error> {
         let Method::Deposit { key, fee, .. } = record.method else { return Ok(None) };
         let (amount, purpose) = (record.rows[0].terms.amount, DepositPurpose::Balance);
@@ -140,6 +141,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 funder.get_client().broadcast_transaction(&funding).await?;
             }
         }
+        self.check_side_key(record).await?;
         (self.on_event)(Event::Certifying);
         let KeyUse::Funded(coins) = read_coins().await? else { return Ok(None) };
         if key.is_none() {
@@ -156,6 +158,17 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             return Err(Error::KeyReused { id: record.id.clone() });
         }
         Ok(Some(funder.certify_inputs(amount, fee, purpose, &coins).await?))
+    }
+
+    /// Fails if the key of `record` is that of another payment, or has been cancelled.
+    async fn check_side_key(&self, record: &Record) -> Result<(), Error> {
+        if let Method::Deposit { key: Some(key), .. } = record.method
+            && self.has_identities()
+            && self.transport.read_key(key).await?.record.is_some()
+        {
+            return Err(Error::KeyReused { id: record.id.clone() });
+        }
+        Ok(())
     }
 
     /// Returns the wallet whose key will own the deposit's inputs, and the transaction that must
@@ -208,6 +221,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 spend.txid.to_protocol(),
                 client.read_transaction(spend.txid.to_protocol()).await?,
             );
+            // Every other transaction of the wallet has an output for its change too.
+            if spender.output.len() == 1 {
+                return Ok(KeyUse::Cancelled { txid });
+            }
             // Another payment may have spent the coin of a deposit that was never certified.
             if let Some(Tag::Deposit { vault_count, .. }) =
                 Tag::from_transaction(&spender.to_protocol())
@@ -225,16 +242,14 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         Ok(KeyUse::Funded(coins))
     }
 
-    /// Waits for the credit of the deposit that another device has made under the key of `record`.
-    /// That device alone can raise its fee, or broadcast it again.
+    /// Waits until the deposit or the cancellation that another call has made under the key of
+    /// `record` is final. That call alone can raise its fee, or broadcast it again.
     async fn follow_other_deposit(&self, record: &mut Record) -> Result<(), Error> {
         let Method::Deposit { key: Some(key), .. } = record.method else { return Ok(()) };
-        let (client, start) = (self.get_coin_wallet()?.get_client(), self.transport.get_time());
-        while let KeyUse::Deposited { txid, .. } = self.read_deposit_key(key, Some(record)).await? {
-            if self.is_credited(txid).await? {
-                let progress = DepositProgress::Credited { tip: client.get_base_tip().await? };
-                (self.on_event)(Event::Deposit { progress });
-                record.rows[0].state = build_paid(txid);
+        let start = self.transport.get_time();
+        while !matches!(self.read_deposit_key(key, Some(record)).await?, KeyUse::Funded(_)) {
+            self.refresh_deposit(record).await?;
+            if record.is_finished() {
                 return self.save_record(record).await;
             }
             self.wait_for_poll(start).await;
@@ -256,37 +271,60 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     pub(crate) async fn refresh_deposit(&self, record: &mut Record) -> Result<(), Error> {
-        let mut txid = record.get_txid();
-        if let Method::Deposit { key: Some(key), .. } = record.method
-            && let KeyUse::Deposited { txid: recorded, .. } =
-                self.read_deposit_key(key, None).await?
-        {
-            txid = Some(recorded);
-        }
+        let key_use = match record.method {
+            Method::Deposit { key: Some(key), .. } => self.read_deposit_key(key, None).await?,
+            _ => KeyUse::Funded(Vec::new()),
+        };
+        let txid = match key_use {
+            KeyUse::Funded(_) => record.get_txid(),
+            KeyUse::Deposited { txid, .. } => Some(txid),
+            KeyUse::Cancelled { txid } => {
+                if self.get_coin_wallet()?.get_client().is_transaction_final(txid).await? {
+                    record.fail_due_rows(&Failure::Cancelled);
+                }
+                return Ok(());
+            }
+        };
         if let Some(txid) = txid
+            && let [row] = record.rows.as_mut_slice()
             && self.is_credited(txid).await?
         {
-            record.rows[0].state = build_paid(txid);
+            row.state = build_paid(txid);
         }
         Ok(())
     }
 
-    /// Makes `record`, which has no rows, that of the deposit under `key`, if there is one.
+    /// Makes `record`, which has no rows, that of the deposit under `key`, if a device has begun one.
+    /// If `record` is being cancelled, it first spends the coins that wait for that deposit.
     pub(crate) async fn find_unlisted_deposit(
         &self,
         record: &mut Record,
         key: IdempotencyKey,
     ) -> Result<(), Error> {
-        if self.transport.get_coin_wallet().is_some()
-            && let KeyUse::Deposited { amount, .. } = self.read_deposit_key(key, None).await?
-        {
-            let (key, [fee, max_fee]) = (Some(key), [Amount::ZERO; 2]);
-            record.method = Method::Deposit { key, fee, max_fee, certified: None };
+        let Some(wallet) = self.transport.get_coin_wallet() else { return Ok(()) };
+        // A marker on the side ledger decides nothing until the base ledger has been read.
+        let side_state = record.unlisted_state.replace(State::Open);
+        let mut key_use = self.read_deposit_key(key, None).await?;
+        if let KeyUse::Funded(coins) = &key_use {
+            if coins.is_empty() {
+                record.unlisted_state = side_state;
+                return Ok(());
+            }
+            if record.is_cancelling {
+                let inputs: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
+                let fee =
+                    wallet.get_client().quote_base_fee().await?.min(coins[0].amount.to_protocol());
+                self.spend_back(&inputs, Sequence::MAX, fee).await?;
+                key_use = self.read_deposit_key(key, None).await?;
+            }
+        }
+        let [fee, max_fee] = [Amount::ZERO; 2];
+        record.method = Method::Deposit { key: Some(key), fee, max_fee, certified: None };
+        if let KeyUse::Deposited { amount, .. } = key_use {
             record.rows = vec![Row::new(Terms::new(Payee::Account(self.get_address()), amount))];
             record.unlisted_state = None;
-            self.refresh_deposit(record).await?;
         }
-        Ok(())
+        self.refresh_deposit(record).await
     }
 
     fn derive_marker_key(&self, key: IdempotencyKey) -> OutputKey {

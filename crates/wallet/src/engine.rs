@@ -273,15 +273,20 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
     async fn cancel_unlisted(&self, record: &mut Record) -> Result<(), Error> {
         let found = self.read_unlisted(&record.id).await?;
-        // Only the hash chain of transfers does not show whether it has all of its rows.
-        if found.unlisted_state != Some(State::Open)
-            && !matches!(found.method, Method::Chained { .. })
-        {
-            *record = found;
-            return Ok(());
-        }
-        if found.rows.is_empty() && matches!(found.method, Method::Chained { .. }) {
-            self.check_key_spelling(&record.id).await?;
+        match found.method {
+            Method::Deposit { key: Some(key), .. } => {
+                return Box::pin(self.find_unlisted_deposit(record, key)).await;
+            }
+            // A hash chain of transfers does not show whether it has all of its rows.
+            Method::Chained { .. } if found.rows.is_empty() => {
+                self.check_key_spelling(&record.id).await?
+            }
+            Method::Chained { .. } => {}
+            _ if found.unlisted_state == Some(State::Open) => {}
+            _ => {
+                *record = found;
+                return Ok(());
+            }
         }
         self.cancel_record(record).await?;
         self.list_recorded_rows(record).await
@@ -293,8 +298,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             Method::Chained { key, chain: Chain { foreign_nonce: Some(nonce), .. }, .. } => {
                 self.list_locked_withdrawals(record, key, nonce).await
             }
-            Method::Chained { key, chain: Chain { end: None, .. }, .. } => {
+            Method::Chained { key, .. } if record.rows.is_empty() => {
                 Box::pin(self.find_unlisted_deposit(record, key)).await
+            }
+            // A payroll may have more rows, which are due or have been cancelled.
+            Method::Chained { .. } if record.rows.len() > 1 => {
+                record.unlisted_state = Some(State::Open);
+                Ok(())
             }
             _ => Ok(()),
         }

@@ -41,7 +41,9 @@ pub enum Error {
     UnknownId(String),
     #[error("it has not executed, and nothing on the ledger has ended it")]
     Unexecuted,
-    #[error("a row has executed, and only a repeat with its terms or its file shows all rows")]
+    #[error(
+        "at least one row has executed, and only a repeat with its terms or its file shows whether all have"
+    )]
     Unlisted,
     #[error("it has executed, and its base transaction is not final yet")]
     Pending,

@@ -50,7 +50,10 @@ async fn check_lookup_on_other_device(case: Case<'_>) {
         let lookup = ["lookup", id.as_str()];
         let (stored, found) =
             tokio::join!(case.first.run_wallet(&lookup), case.second.run_wallet(&lookup));
-        assert_eq!((&found["state"], &found["rows"]), (&json!("paid"), &stored["rows"]));
+        // Without the file, nothing shows whether a payroll has further rows.
+        let state = json!(if id == "may" { "open" } else { "paid" });
+        assert_eq!(stored["state"], "paid");
+        assert_eq!((&found["state"], &found["rows"]), (&state, &stored["rows"]));
     }
 }
 

@@ -69,6 +69,11 @@ pub async fn cancel_payment(session: &Session, Arguments { id }: Arguments) -> a
         {
             resume_record(session, &engine, &record, ResumeOptions::default()).await
         }
+        // The marker is final, and only the file shows which rows it has ended.
+        Ok(Ok(Report { outcome: Outcome::Open(cause @ Error::Unlisted), .. })) => {
+            let payment = format_args!("no further row is ever paid, but on this device {payment}");
+            Err(PaymentError::from_open(&id, payment, &cause).into())
+        }
         Ok(Ok(Report { outcome: Outcome::Open(cause), .. })) | Err(cause) => {
             Err(build_error(&cause).into())
         }
@@ -108,7 +113,8 @@ pub async fn print_cancellation(
             payment_id: record.id.clone(),
             state: PaymentState::Paid,
             code: Some(ErrorCode::DuplicatePayment),
-            message: format!("too late to cancel: the {record} is paid; `lookup` lists its rows"),
+            message: format!("too late to cancel: the {record} is paid; `lookup` lists its rows, and no other row is \
+                 ever paid"),
         }
         .into()),
     };
