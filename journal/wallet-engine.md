@@ -77,7 +77,7 @@ up to five devices: commands, repeats, edited files, cancellations, backups, kil
 failed writes, stale reads, false refusals, lost answers, replays of old signatures on both routes, censorship, outages with
 forced progress, takeovers and upgrades. At its end every signature that can still execute does, and every payment must end.
 
-It found five faults in the first version of the engine, which had passed its 15 single histories.
+It led to five faults in the first version of the engine, which had passed its 15 single histories.
 
 | Fault | Fix |
 |---|---|
@@ -97,4 +97,22 @@ reorder a cancellation and a posted exit, and no wallet can prevent that.
 
 | Patch | Bug | Schedules that report it, of 200 |
 |---|---|---|
-@@ROWS@@
+| `equal-terms-unchecked` | A command without a key ignores an equal unreported payment | 2 |
+| `expiry-is-failure` | An expired attempt is reported as failed | 4 |
+| `foreign-salt` | A transfer takes another's receipt for its own | 14 |
+| `lost-lock-is-failure` | A file that has lost its lock is reported as failed | 1 |
+| `refusal-is-failure` | A refusal is reported as a failure | 37 |
+| `row-key-by-position` | A row's key depends on its position in the file | 61 |
+| `skipped-nonce` | A transfer signs the next nonce without reading the last | 12 |
+| `unsynced-record` | A transfer is sent before it is stored | 69 |
+
+No schedule found `lost-lock-is-failure` while a simulated submission executed at once. It now executes in parts.
+
+## What it cost
+
+The aim was half of the old 8,200 lines, and it was missed. The engine has 6,000 lines, and the wallet's code as a whole grew by
+about 600. Deleting the guesses saved less than was added: lookup and cancellation of every kind from any device, pipelining, keyed
+deposits, the three traits, and the import of three released formats.
+
+A withdrawal pays 100 more, for its key. A keyed deposit pays one more base fee. The throughput of pipelined payments on real
+nodes has not been measured: each still reads its account, its key and its recipient before it is signed.
