@@ -157,7 +157,11 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         if total < amount && !coins.is_empty() {
             return Err(Error::KeyReused { id: record.id.clone() });
         }
-        Ok(Some(funder.certify_inputs(amount, fee, purpose, &coins).await?))
+        match funder.certify_inputs(amount, fee, purpose, &coins).await {
+            // Another device may have spent the coins since they were listed.
+            Err(_) if !matches!(read_coins().await?, KeyUse::Funded(_)) => Ok(None),
+            result => Ok(Some(result?)),
+        }
     }
 
     /// Fails if the key of `record` is that of another payment, or has been cancelled.
