@@ -25,8 +25,9 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 const BLOCK_INTERVAL_MS: u64 = 200;
 /// Above the bid of any honest checkpoint in a block that has room.
 const FORGER_FEE: Amount = Amount(1_000_000);
-/// Makes a fork longer than any honest checkpoint of its block.
-const PADDING_SEGMENT_COUNT: usize = 64;
+/// Makes a fork longer than the real log for the whole test. Replicas that can tell that the settled
+/// log is a fork prove no state, and the audit of the run could then read none.
+const PADDING_SEGMENT_COUNT: usize = 8_192;
 
 async fn run_attack(
     instant_fronting_limit: Option<Amount>,
@@ -103,7 +104,10 @@ async fn fork_before_a_withdrawal(run: &Run) -> Result<()> {
 
     let action = Action::Transfer { recipient: STRANGER, amount: Amount(900_000) };
     let segment = Segment::Operations(vec![encode(&sign_transfer(run, 0, action))]);
-    let mut segments = vec![segment; PADDING_SEGMENT_COUNT];
+    // A repeated import is a no-op.
+    let imported_height = receipt.certified_header.header.base_height;
+    let mut segments = vec![Segment::Import(imported_height); PADDING_SEGMENT_COUNT];
+    segments.push(segment);
     let real_count = Some(receipt.proof.segment_proof.leaf_index);
     let build_request = |segments| ForgeCheckpoint {
         real_count,
@@ -114,8 +118,7 @@ async fn fork_before_a_withdrawal(run: &Run) -> Result<()> {
     // The fork goes on to import every block in which an operator could have paid.
     run.wait_for_blocks(2 * run.get_parameters().fronting_timeout).await?;
     stop_mining(run).await?;
-    let first_height = receipt.certified_header.header.base_height.0 + 1;
-    let heights = first_height..=run.base.get_tip_height().await?.0 - 5;
+    let heights = imported_height.0 + 1..=run.base.get_tip_height().await?.0 - 5;
     segments.extend(heights.map(|height| Segment::Import(BaseHeight(height))));
     let segment_count = admit_checkpoint(run, build_request(segments)).await?;
     assert!(wait_for_settled_balance(run, 0, segment_count).await? < Amount(100_000));

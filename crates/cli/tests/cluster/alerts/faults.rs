@@ -8,11 +8,13 @@ use tovana_base::Congestion;
 use tovana_bridge::compute_claim_txid;
 use tovana_chain::wallet::sum_coins;
 use tovana_chain::{ToBitcoin as _, fund_transaction};
+use tovana_guard::payout::compute_min_watcher_capital;
 use tovana_harness::devnet::NodeId;
 use tovana_harness::misbehaviour::FileFalseClaims;
 use tovana_harness::misbehaviour::forged_checkpoint::ForgeCheckpoint;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
+use tovana_protocol::base::TxOut;
 use tovana_protocol::{Action, Amount, Operation, Parameters, Segment, SignedAction, encode};
 
 use super::cluster::{Cluster, HOUR_BLOCKS};
@@ -150,7 +152,12 @@ impl Cluster {
         self.expect_alert("DeadlineMargin", WATCHER, select_timeout).await?;
         self.mine_blocks(90).await?;
         self.expect_alert("Lease", WATCHER, cosigner_lease).await?;
-        self.get_devnet().base_admin.set_congestion(None).await?;
+        let devnet = self.get_devnet();
+        devnet.base_admin.set_congestion(None).await?;
+        // The bids leave the watcher with less than its working capital, which fails `payout`.
+        let key = devnet.config.derive_keys(WATCHER).payout.get_output_key();
+        let coin = TxOut::to_key(key, compute_min_watcher_capital(&self.parameters));
+        devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await?;
         self.mine_blocks(select_timeout).await.map(drop)
     }
 
