@@ -53,11 +53,11 @@ Ledger rules:
 
 An honest watcher:
 
-1. Signs custody only while receipts are allowed, and every pending checkpoint is a header of its own log. It needs no other state, and never has to stop signing because of a seal.
+1. Signs custody only while receipts are allowed, and every pending checkpoint is a header of its own log. The same holds for a receipt that it serves unsigned while no quorum is up. It needs no other state, and never has to stop signing because of a seal.
 2. Checkpoints its log, demands what it lacks, and names its longest prefix, as for any checkpoint.
 3. Seals `h` once three things hold:
    - `h` is at least `T − challenge_window − 60` blocks old. Any age past the end of receipts is safe, and this one leaves room for an absence.
-   - The settled log is as long as the longest one for which it signed custody, or it has proof of a faulty quorum. Proof is an admitted header that differs from its own in any field, or a refusal of its own checkpoint.
+   - The settled log is as long as the longest one for which it signed custody or served a receipt, or it has proof of a faulty quorum. Proof is an admitted header that differs in any field from what its own segments give, as [the fronting audit](bug-fork-takes-fronted-coins.md) computes it, or a refusal of its own checkpoint.
    - Its lease has been live for `T` blocks, so that operators which return a day after it still checkpoint and settle. A lost disk counts as a lapse.
 
 An honest operator applies the same three conditions to its own log and its uptime.
@@ -89,3 +89,4 @@ Wrong guesses on the way:
 - A faulty watcher can seal at once, which gives era 2's timeout. So can a faulty operator after 30 days. Era 2's deferral stays for those cases.
 - The model omits reorgs, execution over several heights, committee changes, the idle deadline, early settlement (rule 6), the operator's seal at 30 days, and all that follows the start of forced progress.
   A takeover must reset the watcher's custody length, or it would wait for a log that can no longer settle.
+- The fronting audit assumes that a final checkpoint never changes under its index, which the prefix rule ends.
