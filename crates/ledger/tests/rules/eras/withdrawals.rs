@@ -480,3 +480,20 @@ fn recipient_cannot_execute_an_expired_withdrawal_by_paying_itself() {
         assert_eq!(debits, [51_000, 0], "kind is {kind:?}");
     }
 }
+
+/// Only the posted route checks `connector_deadline`. The log accepts any paid connector.
+#[test]
+#[should_panic(expected = "the expired withdrawal is debited")]
+fn late_payout_lets_the_log_debit_no_expired_withdrawal() {
+    let mut network = start_network(ERA, 4);
+    let (withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
+    network.mine_block(vec![connector]);
+    network.mine_until(withdrawal.connector_deadline.add_blocks(50));
+    withdraw(&mut network, ActionKind::Pay, &withdrawal).unwrap_err();
+
+    let payout = network.build_payout(Operator(1), std::slice::from_ref(&withdrawal));
+    network.mine_block(vec![payout]);
+    post_exit(&mut network, ActionKind::Pay, &withdrawal, 0);
+    let result = withdraw(&mut network, ActionKind::Pay, &withdrawal);
+    assert!(result.is_err(), "the expired withdrawal is debited");
+}
