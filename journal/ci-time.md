@@ -31,6 +31,26 @@ The 63 tests used 1.2 cores each, and all passed. So the machine was mostly idle
 | CPU priorities in place of reserved cores | None in time. They let the stages overlap the tests of deadlines. |
 | A network namespace for each test | None in time. A block of ports is reserved only while its devnet exists, so another process could take it before a resumption. |
 
+The watcher's test of damaged files was the longest, at 759 s on the loaded machine. It is now two tests, one for each kind of damage.
+
+## One whole run
+
+This run of `746b30f1` shared the machine, at a load average of 450 to 1,400. The workspace was already built, and the releases and lints partly.
+It took 1,224 s. Ten process tests failed, and several of them waited for a timeout first. The CPU times omit replicas whose guard was killed.
+
+| Stage | Wall time, s | CPU time, s |
+|---|---|---|
+| `build`, in an earlier attempt from a clean clone | 953 | 4,257 |
+| `releases` | 642 | 1,691 |
+| `lint` | 1,200 | 913 |
+| `tests` | 1,222 | 12,772 |
+| `upgrade` | 478 | 1,186 |
+| `e2e` | 303 | 612 |
+| `alerts` | 403 | 442 |
+| All others | | 289 |
+
+The sum is 11.5 minutes of 32 cores, which is a lower bound for a run on an idle machine.
+
 ## What did not help
 
 One dispute test ran in four variants side by side.

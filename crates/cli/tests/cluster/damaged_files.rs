@@ -137,7 +137,11 @@ async fn settle_transfers(devnet: &Devnet) -> Result<Vec<String>> {
     Ok(paths)
 }
 
-async fn check_each_file(node: NodeId, is_target: fn(&Path) -> bool) -> Result<()> {
+async fn check_each_file(
+    node: NodeId,
+    damages: &[Damage],
+    is_target: fn(&Path) -> bool,
+) -> Result<()> {
     let fixture = Fixture::acquire().await;
     let config = DevnetConfig {
         account_count: 1,
@@ -164,7 +168,7 @@ async fn check_each_file(node: NodeId, is_target: fn(&Path) -> bool) -> Result<(
     let backup = devnet.config.directory.join("backup");
     replace_directory(&directory, &backup)?;
     for path in list_targets(&directory).into_iter().filter(|path| is_target(path)) {
-        for damage in [Damage::Delete, Damage::FlipBit] {
+        for &damage in damages {
             replace_directory(&backup, &directory)?;
             damage_file(&path, damage)?;
             devnet.start_node(node)?;
@@ -178,8 +182,13 @@ async fn check_each_file(node: NodeId, is_target: fn(&Path) -> bool) -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_recovers_from_the_loss_of_any_file() -> Result<()> {
+    check_each_file(WATCHER, &[Damage::Delete], |_| true).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_recovers_from_damage_to_any_file() -> Result<()> {
-    check_each_file(WATCHER, |_| true).await
+    check_each_file(WATCHER, &[Damage::FlipBit], |_| true).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -188,5 +197,5 @@ async fn an_operator_recovers_from_damage_to_any_file() -> Result<()> {
     let is_target = |path: &Path| {
         !path.iter().any(|it| ["base-blocks", "index", "log"].map(OsStr::new).contains(&it))
     };
-    check_each_file(NodeId::Operator(0), is_target).await
+    check_each_file(NodeId::Operator(0), &[Damage::Delete, Damage::FlipBit], is_target).await
 }
