@@ -36,7 +36,7 @@ The watcher's test of damaged files was the longest, at 759 s on the loaded mach
 ## One whole run
 
 This run of `746b30f1` shared the machine, at a load average of 450 to 1,400. The workspace was already built, and the releases and lints partly.
-It took 1,224 s. Ten process tests failed, and several of them waited for a timeout first. The CPU times omit replicas whose guard was killed.
+It took 1,224 s. Ten tests failed, and several of them waited for a timeout first. The CPU times omit replicas whose guard was killed.
 
 | Stage | Wall time, s | CPU time, s |
 |---|---|---|
@@ -50,6 +50,7 @@ It took 1,224 s. Ten process tests failed, and several of them waited for a time
 | All others | | 289 |
 
 The sum is 11.5 minutes of 32 cores, which is a lower bound for a run on an idle machine.
+The guard's simulation, at nice 19, ended minutes after every other test. It now starts first, at nice 11, which has six times the weight.
 
 ## What did not help
 
