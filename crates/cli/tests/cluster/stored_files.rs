@@ -12,6 +12,7 @@ use tovana_harness::wait::wait_until;
 use tovana_node::NodeStatus;
 
 use crate::dispute_steps::{BLOCK_INTERVAL, TIMEOUT};
+use crate::release::Release;
 use crate::support::{EXECUTABLE, Fixture};
 use crate::watcher_disk_loss::*;
 
@@ -216,10 +217,10 @@ async fn a_mirror_that_is_unmounted_or_unreadable_stops_only_signing() -> anyhow
 }
 
 /// The watcher starts from what a released one left: only its mirror, or only its data directory.
-pub async fn defend_after_upgrade(released: PathBuf, uses_mirror: bool) -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+pub async fn defend_after_upgrade(release: Release, uses_mirror: bool) -> anyhow::Result<()> {
+    let fixture = release.acquire_fixture().await;
     let mut devnet = Devnet::start(DevnetConfig {
-        executable: released,
+        executable: release.executable,
         predates_custody: true,
         ..build_config(&fixture)
     })

@@ -1,7 +1,6 @@
 //! This build takes over the files of each release. `.ci/upgrade` builds those and runs the tests.
 
 use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -13,8 +12,9 @@ use tovana_harness::scenarios::disputes::{
     require_defeat, set_game_schedule, wait_for_claims,
 };
 use tovana_harness::scenarios::{Run, upgrade};
-use tovana_protocol::Amount;
+use tovana_protocol::{Amount, Era};
 
+use crate::release::Release;
 use crate::stored_files::defend_after_upgrade;
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
 use crate::upgrade_unfinished::finish_work_across_commit;
@@ -23,10 +23,19 @@ use crate::upgrade_wallets::watch_payment_of_era_2;
 const CHEATER: NodeId = NodeId::Operator(0);
 const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
 
-fn build_released_config(fixture: &Fixture, released: &Path) -> Result<DevnetConfig> {
+/// The honest operator requests no Release, so that it files a Claim in every era.
+fn build_released_config(fixture: &Fixture, release: &Release) -> Result<DevnetConfig> {
     let executable = fixture.options.output_directory.join("tovana");
-    symlink(released, &executable)?;
-    Ok(DevnetConfig { executable, predates_custody: true, ..fixture.options.build_devnet_config() })
+    symlink(&release.executable, &executable)?;
+    let mut config = DevnetConfig {
+        executable,
+        predates_custody: true,
+        ..fixture.options.build_devnet_config()
+    };
+    if release.era > Era::One {
+        config.misbehaviours.insert(HONEST_OPERATOR, "claims-only".into());
+    }
+    Ok(config)
 }
 
 async fn run_wallet(run: &Run, arguments: &[&str]) -> Result<serde_json::Value> {
@@ -58,9 +67,9 @@ async fn install_under_load(run: &Run) -> Result<()> {
     load.wait().await
 }
 
-async fn use_released_files_in_era_1(released: PathBuf) -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
-    let mut config = build_released_config(&fixture, &released)?;
+async fn use_released_files(release: Release) -> Result<()> {
+    let fixture = release.acquire_fixture().await;
+    let mut config = build_released_config(&fixture, &release)?;
     config.has_challenging_operators = false;
 
     config.misbehaviours.insert(CHEATER, "false-claims".into());
@@ -92,17 +101,12 @@ async fn use_released_files_in_era_1(released: PathBuf) -> Result<()> {
     Ok(())
 }
 
-async fn upgrade_with_open_claim(released: PathBuf) -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
-    let config = build_released_config(&fixture, &released)?;
+async fn upgrade_with_open_claim(release: Release) -> Result<()> {
+    let fixture = release.acquire_fixture().await;
+    let config = build_released_config(&fixture, &release)?;
     let install_release = async |run: &Run| install_under_load(run).await;
     assert_passed(upgrade::run_with_installer(&fixture.options, config, install_release).await?);
     Ok(())
-}
-
-fn find_executable(commit: &str) -> Result<PathBuf> {
-    let directory = std::env::var("TOVANA_RELEASED_DIRECTORY")?;
-    Ok(Path::new(&directory).join(commit).join("tovana").canonicalize()?)
 }
 
 macro_rules! test_releases {
@@ -113,13 +117,20 @@ macro_rules! test_releases {
             #[tokio::test(flavor = "multi_thread")]
             #[ignore = "needs TOVANA_RELEASED_DIRECTORY/fd3505e/tovana"]
             async fn from_release_fd3505e() -> Result<()> {
-                ($run)(find_executable("fd3505e")?).await
+                ($run)(Release::find("fd3505e", Era::One)?).await
             }
 
+            // Its own era 2 was only for tests.
             #[tokio::test(flavor = "multi_thread")]
             #[ignore = "needs TOVANA_RELEASED_DIRECTORY/2ed60bf/tovana"]
             async fn from_release_2ed60bf() -> Result<()> {
-                ($run)(find_executable("2ed60bf")?).await
+                ($run)(Release::find("2ed60bf", Era::One)?).await
+            }
+
+            #[tokio::test(flavor = "multi_thread")]
+            #[ignore = "needs TOVANA_RELEASED_DIRECTORY/c4f46e39/tovana"]
+            async fn from_release_c4f46e39() -> Result<()> {
+                ($run)(Release::find("c4f46e39", Era::Two)?).await
             }
         }
     )*};
@@ -127,17 +138,18 @@ macro_rules! test_releases {
 
 // Tests start in alphabetical order, and the first two take longest.
 test_releases! {
-    channels_vaults_receipts_and_wallets_survive: use_released_files_in_era_1,
-    claim_stays_open_into_era_2: upgrade_with_open_claim,
-    data_directory_is_enough: |released| defend_after_upgrade(released, false),
-    mirror_is_enough: |released| defend_after_upgrade(released, true),
-    unfinished_work_ends_once_in_era_2: finish_work_across_commit,
+    channels_vaults_receipts_and_wallets_survive: use_released_files,
+    claim_stays_open_into_the_newest_era: upgrade_with_open_claim,
+    data_directory_is_enough: |release| defend_after_upgrade(release, false),
+    mirror_is_enough: |release| defend_after_upgrade(release, true),
+    unfinished_work_ends_once_in_later_eras: finish_work_across_commit,
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs TOVANA_RELEASED_DIRECTORY/fd3505e/tovana"]
 #[should_panic(expected = "watch printed no payment and no error")]
 async fn wallet_from_release_fd3505e_misses_no_payment_silently() {
-    let is_reported = watch_payment_of_era_2(find_executable("fd3505e").unwrap()).await.unwrap();
+    let release = Release::find("fd3505e", Era::One).unwrap();
+    let is_reported = watch_payment_of_era_2(release.executable).await.unwrap();
     assert!(is_reported, "watch printed no payment and no error");
 }

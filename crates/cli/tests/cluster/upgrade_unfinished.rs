@@ -1,6 +1,6 @@
-//! A wallet's unfinished work crosses the commit of an upgrade, ends once, and is reported as paid.
+//! A wallet's unfinished work crosses the commits of upgrades, ends once, and is reported as paid.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -17,7 +17,8 @@ use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, Era};
 
-use crate::support::{EXECUTABLE, Fixture};
+use crate::release::Release;
+use crate::support::EXECUTABLE;
 use crate::wallet_link::Interruption;
 use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient};
 
@@ -35,16 +36,19 @@ enum Work {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Schedule {
-    /// A node receives the work in era 1, and the wallet learns the result in era 2.
-    DeliveredBeforeCommit,
-    /// One `resume` runs from the commit's first confirmation, while the side ledger is in era 1.
+    /// A node receives the work in the first era, and the wallet learns the result in this one.
+    DeliveredAndResumedIn(Era),
+    /// One `resume` runs from the first commit's first confirmation, before the side ledger's era
+    /// changes.
     ResumedAtCommit,
-    ResumedInEra2,
+    ResumedIn(Era),
 }
 
 struct Case {
     work: Work,
     schedule: Schedule,
+    /// The era in which the work starts.
+    first_era: Era,
     account_index: u8,
     user: User,
 }
@@ -97,7 +101,7 @@ impl Case {
             arguments
         };
         let interruption = match self.schedule {
-            Schedule::DeliveredBeforeCommit => Interruption::AfterDelivery,
+            Schedule::DeliveredAndResumedIn(_) => Interruption::AfterDelivery,
             _ => Interruption::BeforeDelivery,
         };
         let command = self.build_command(&devnet.config.executable, arguments);
@@ -107,7 +111,7 @@ impl Case {
         Ok(())
     }
 
-    /// Leaves the deposit in the mempool, and mining stopped.
+    /// Leaves the deposit in the mempool. If it is resumed at the commit, mining stays stopped.
     async fn interrupt_deposit(&self, devnet: &Devnet) -> Result<()> {
         let (created, executable) = (self.create_wallet(devnet).await?, &devnet.config.executable);
         let address = created["base_address"].as_str().context("the wallet has no base_address")?;
@@ -123,7 +127,11 @@ impl Case {
             self.build_command(executable, &["deposit", &AMOUNT.to_string()]).spawn()?;
         let is_broadcast = async || Ok(devnet.base.get_spend(coin.outpoint).await?.is_some());
         wait_until("the deposit is broadcast", TIMEOUT, is_broadcast).await?;
-        Ok(child.kill().await?)
+        child.kill().await?;
+        if self.schedule != Schedule::ResumedAtCommit {
+            devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
+        }
+        Ok(())
     }
 
     /// Returns the command once the network has the work.
@@ -172,9 +180,12 @@ impl Case {
                 wait_until("the recipient is paid once", TIMEOUT, is_paid).await?;
                 // A node may drop a delivered request when the connection closes.
                 let row_count = if *work == Work::Payroll { 2 } else { 1 };
-                let era_2_fee = fees.record_fee.0 + row_count * fees.transfer_fee.0;
-                let era_1_fee = (self.schedule == Schedule::DeliveredBeforeCommit).then_some(0);
-                let fees = era_1_fee.into_iter().chain([era_2_fee]);
+                let has_key = *work == Work::Payroll && self.first_era > Era::One;
+                let record_count = 1 + u64::from(has_key);
+                let later_fee = record_count * fees.record_fee.0 + row_count * fees.transfer_fee.0;
+                let is_delivered = matches!(self.schedule, Schedule::DeliveredAndResumedIn(_));
+                let era_1_fee = (is_delivered && self.first_era == Era::One).then_some(0);
+                let fees = era_1_fee.into_iter().chain([later_fee]);
                 fees.map(|fee| STARTING_BALANCE - AMOUNT - fee).collect()
             }
         };
@@ -188,9 +199,9 @@ impl Case {
     }
 }
 
-pub async fn consent_on_all_members(devnet: &Devnet) -> Result<()> {
+async fn consent_on_all_members(devnet: &Devnet, era: Era) -> Result<()> {
     for node in devnet.config.list_members() {
-        let (admin, consent) = (devnet.connect_admin(node), build_era_parameters(Era::Two));
+        let (admin, consent) = (devnet.connect_admin(node), build_era_parameters(era));
         let set_consent = async || admin.set_upgrade_consent(consent).await.map(Some);
         wait_for(&format!("{node} has consented"), TIMEOUT, set_consent).await?;
     }
@@ -198,12 +209,12 @@ pub async fn consent_on_all_members(devnet: &Devnet) -> Result<()> {
 }
 
 /// Mines one block at a time, until the tip has a commit.
-async fn mine_commit(devnet: &Devnet) -> Result<()> {
+async fn mine_commit(devnet: &Devnet, era: Era) -> Result<()> {
     wait_until("the commit has confirmed", TIMEOUT, async || {
         // This call reaches every member, so mining slows down with them.
         let status = devnet
             .connect_admin(WATCHER)
-            .get_upgrade_status(build_era_parameters(Era::Two).unwrap())
+            .get_upgrade_status(build_era_parameters(era).unwrap())
             .await?;
         tokio::time::sleep(BLOCK_INTERVAL).await;
         devnet.base_admin.mine_blocks(1).await?;
@@ -217,57 +228,89 @@ async fn mine_commit(devnet: &Devnet) -> Result<()> {
     .await
 }
 
-/// `executable` runs the nodes and the wallets until the work is interrupted.
-pub async fn finish_work_across_commit(executable: PathBuf) -> Result<()> {
-    use Schedule::{DeliveredBeforeCommit, ResumedAtCommit, ResumedInEra2};
-    let fixture = Fixture::acquire_era_1().await;
+/// Lists each kind of work for each later era. The deposit that stops mining is last.
+fn list_cases(first_era: Era) -> Vec<(Work, Schedule)> {
+    let mut cases = Vec::new();
+    for era in Era::ALL.into_iter().filter(|era| *era > first_era) {
+        for work in [Work::Transfer, Work::Payroll, Work::Withdrawal, Work::Exit] {
+            cases.push((work, Schedule::DeliveredAndResumedIn(era)));
+            cases.push((work, Schedule::ResumedIn(era)));
+        }
+    }
+    cases.push((Work::Deposit, Schedule::DeliveredAndResumedIn(Era::NEWEST)));
+    let at_commit = [Work::Withdrawal, Work::Exit, Work::Deposit];
+    cases.extend(at_commit.map(|work| (work, Schedule::ResumedAtCommit)));
+    cases
+}
+
+async fn wait_for_era(devnet: &Devnet, era: Era) -> Result<()> {
+    for node in devnet.config.list_members() {
+        let admin = devnet.connect_admin(node);
+        wait_until(&format!("{node} is ready in {era}"), TIMEOUT, async || {
+            let is_upgraded = admin.get_network().await?.genesis.get_era() == era;
+            Ok(is_upgraded && admin.get_node_status().await?.is_ready)
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+/// `release` runs the nodes and the wallets until the work is interrupted. This build then takes the
+/// network through each later era.
+pub async fn finish_work_across_commit(release: Release) -> Result<()> {
+    let (fixture, first_era) = (release.acquire_fixture().await, release.era);
     let mut devnet = Devnet::start(DevnetConfig {
-        executable,
+        executable: release.executable,
         predates_custody: true,
         block_interval: Some(BLOCK_INTERVAL),
         starting_balance: Amount(STARTING_BALANCE),
         ..fixture.options.build_devnet_config()
     })
     .await?;
-    let payments = [Work::Transfer, Work::Payroll, Work::Withdrawal, Work::Exit].into_iter();
-    let cases = payments
-        .flat_map(|work| [(work, DeliveredBeforeCommit), (work, ResumedInEra2)])
-        .chain([Work::Withdrawal, Work::Exit, Work::Deposit].map(|work| (work, ResumedAtCommit)));
     let build_case = |((work, schedule), account_index)| {
         let user =
-            User { directory: devnet.config.directory.join(format!("{work:?}{schedule:?}")) };
-        Case { work, schedule, account_index, user }
+            User { directory: devnet.config.directory.join(format!("user-{account_index}")) };
+        Case { work, schedule, first_era, account_index, user }
     };
-    let cases: Vec<_> = cases.zip(1..).map(build_case).collect();
-    let (deposit, payments) = cases.split_last().context("there is no case")?;
+    let cases: Vec<_> = list_cases(first_era).into_iter().zip(1..).map(build_case).collect();
+    let (deposits, payments): (Vec<_>, Vec<_>) =
+        cases.iter().partition(|case| case.work == Work::Deposit);
     try_join_all(payments.iter().map(|case| case.interrupt_payment(&devnet))).await?;
-    deposit.interrupt_deposit(&devnet).await?;
+    // The block with the faucet's coin of each deposit also confirms the previous deposit.
+    for deposit in deposits {
+        deposit.interrupt_deposit(&devnet).await?;
+    }
 
     // A restart of the base ledger empties its mempool.
     (devnet.config.executable, devnet.config.block_interval) = (EXECUTABLE.into(), None);
     devnet.restart_nodes(&devnet.list_running_nodes())?;
-    consent_on_all_members(&devnet).await?;
-    mine_commit(&devnet).await?;
+    let next_era = first_era.get_next().context("the release has the newest era")?;
+    consent_on_all_members(&devnet, next_era).await?;
+    mine_commit(&devnet, next_era).await?;
     let running = try_join_all(cases.iter().map(Case::resume_at_commit)).await?;
     devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
-    for node in devnet.config.list_members() {
-        let admin = devnet.connect_admin(node);
-        wait_until(&format!("{node} is ready in era 2"), TIMEOUT, async || {
-            let is_upgraded = admin.get_network().await?.genesis.era_2.is_some();
-            Ok(is_upgraded && admin.get_node_status().await?.is_ready)
-        })
-        .await?;
-    }
+    wait_for_era(&devnet, next_era).await?;
 
     let client = Client::new(devnet.network.clone())?;
     let check_case = async |(case, running): (&Case, _)| {
         let result = case.check_result(&client, running).await;
         result.with_context(|| format!("{:?}, {:?}", case.work, case.schedule))
     };
-    try_join_all(cases.iter().zip(running).map(check_case)).await.map(drop)
+    let mut pending: Vec<_> = cases.iter().zip(running).collect();
+    for era in Era::ALL.into_iter().filter(|era| *era >= next_era) {
+        if era > next_era {
+            devnet.upgrade_network(era).await?;
+        }
+        let is_due = |(case, _): &mut (&Case, _)| match case.schedule {
+            Schedule::DeliveredAndResumedIn(due) | Schedule::ResumedIn(due) => due == era,
+            Schedule::ResumedAtCommit => true,
+        };
+        try_join_all(pending.extract_if(.., is_due).map(check_case)).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_kind_of_unfinished_work_ends_once_across_the_commit() -> Result<()> {
-    finish_work_across_commit(EXECUTABLE.into()).await
+    finish_work_across_commit(Release { executable: EXECUTABLE.into(), era: Era::One }).await
 }
