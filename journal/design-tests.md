@@ -254,13 +254,13 @@ are at most what the adversary bid for whole blocks, plus 50,000 a move. A Claim
 
 | Patch | Bug | A failing seed | Result |
 |---|---|---|---|
-| `shared-queue` | Every false Claim gets a Reject, in one queue with moves | 9 | 600 Rejects protect no vault |
-| `reject-by-address` | A Reject signature is looked up by address | 4 | Lost vault |
+| `shared-queue` | Every false Claim gets a Reject, in one queue with moves | 40 | Unbounded fees |
+| `reject-by-address` | A Reject signature is looked up by address | 11 | Lost vault |
 | `outbid-conflict` | A Reject outbids a spend of its connector | 7 | Unbounded fees |
-| `repeated-offer` | A restart repeats an offer, and replaces the held channel | 6 | Lost vault |
-| `retried-sync` | Digests have no checksum, and a failed sync is retried | 39 | Lost game |
-| `mempool-estimate` | Fees follow bids that are withdrawn (planted in the simulated driver) | 9 | Unbounded fees |
-| `standby-omitted` | A block omits an evicted package | 8 | Lost vault |
+| `repeated-offer` | A restart repeats an offer, and replaces the held channel | 12 | Lost vault |
+| `retried-sync` | Digests have no checksum, and a failed sync is retried | 126 | Lost game |
+| `mempool-estimate` | Fees follow bids that are withdrawn (planted in the simulated driver) | 10 | Unbounded fees |
+| `standby-omitted` | A block omits an evicted package | 19 | Lost vault |
 
 ### The whole replica
 

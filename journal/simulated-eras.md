@@ -28,3 +28,9 @@ It found no fault in the product. Each failure was a test that assumed era 1:
 The ledger's schedules then reached only 18 kinds of event, against 23 in era 1. A reward needs a Forfeit after its timelock, and an
 assignment expires after thousands of blocks. They now sometimes skip that far, and also have Releases, exits in the later format,
 proved applications and leases.
+
+## Planted bugs
+
+Three of the guard's seven patches no longer applied, and nothing had noticed, because CI does not run them. Rewritten, all seven
+fail the simulation again. The choice of an era changes what each seed does: `retried-sync` needed seed 126, where it had
+needed 39, so CI's 48 schedules would not show it. The run's own default of 200 does.
