@@ -7,6 +7,7 @@ use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
+use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::Tag;
 use tovana_protocol::registry::{Marker, RegistryTag};
 use tovana_protocol::{Amount, Era, VaultIndex};
@@ -130,10 +131,20 @@ pub async fn wait_until_tip_settles(devnet: &Devnet, node: NodeId) -> Result<()>
     .await
 }
 
-/// The network file is of era 1, and no node serves the data that precedes the commit.
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_watcher_does_not_take_an_upgraded_network_for_era_1() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    restore_watcher_after_upgrade(Era::One).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_watcher_does_not_take_an_upgraded_network_for_era_2() -> Result<()> {
+    restore_watcher_after_upgrade(Era::Two).await
+}
+
+/// The network file is of `first_era`, and no node serves the data that precedes the commit.
+async fn restore_watcher_after_upgrade(first_era: Era) -> Result<()> {
+    let mut fixture = Fixture::acquire().await;
+    fixture.options.era_2 = build_era_parameters(first_era);
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let upgraded = devnet.upgrade_network(Era::NEWEST).await?;
     devnet.base_admin.set_block_interval(None).await?;
