@@ -270,7 +270,7 @@ async fn flood_of_deposits_is_paused_until_a_renewal_has_committed() -> Result<(
     }
     for member in members {
         let admin = cluster.devnet.connect_admin(member);
-        admin.set_upgrade_consent(build_era_parameters(Era::Two)).await?;
+        admin.set_upgrade_consent(build_era_parameters(Era::NEWEST)).await?;
     }
     let request_permit = async || cluster.call_watcher(&AssignPermits { count: 1 }).await;
     let is_paused =
