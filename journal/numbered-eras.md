@@ -50,6 +50,9 @@ will replace act only on overdrawn accounts. Its digests were recorded with the 
   later than the commit's block, up to which the old program is true.
 - **A wallet missed a deposit that a renewal or a later upgrade had swept,** because it compared the vault's index with that of the last commit that it
   knew. It now asks only the base ledger. This was found by reading, and has no test of its own.
+- **An unfinished setup blocked the next upgrade.** A challenger resumed a stored setup of the replaced program after the commit. The claimant
+  refused it for ever, and the watcher counted that as a refused spare channel, so it no longer covered that claimant. It appeared
+  once, as a timeout of `members_upgrade_by_command_and_wallets_follow` on an overloaded machine, and we inferred the cause from the logs. Such a setup is now dropped, and its bond recovered.
 - Two versions of the game's test were wrong. The first passed without the fix, because a claimant hands its timelocked Dismiss to the
   broadcaster in advance. The second failed with the fix, because a restart resets the slow challenger's delay, so it lost by timeout.
   The third keeps the claimant from answering at all until era 3.

@@ -200,7 +200,8 @@ impl Opener {
         for pending in self.guard.channels.list_pending() {
             let channel = &pending.channel;
             let slot = Slot::from_channel(channel);
-            if is_target(&slot) {
+            // The claimant refuses a replaced program, and that must not count as a refused spare.
+            if is_target(&slot) && !channel.is_retired(&self.guard.genesis) {
                 self.start_setup(
                     channel.get_root(),
                     slot,

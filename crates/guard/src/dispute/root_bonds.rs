@@ -206,7 +206,9 @@ pub fn plan_root_spends(
         return Ok(Vec::new());
     }
     let (mut roots, mut covered_claim_roots) = (list_unspent_roots(guard, &chain)?, HashSet::new());
-    used_roots.extend(guard.channels.list_pending().iter().map(|it| it.channel.get_root()));
+    let pending_channels = guard.channels.list_pending();
+    let resumable = pending_channels.iter().filter(|it| !it.channel.is_retired(&guard.genesis));
+    used_roots.extend(resumable.map(|it| it.channel.get_root()));
     for held in guard.channels.list_held() {
         let (channel, outpoint) = (&held.channel, held.channel.get_root());
         let Some(root) = ChannelRoot::from_held(&held) else { continue };
