@@ -32,3 +32,9 @@ the unsettled ones from the base chain.
 
 **Tests:** `keeping_a_move_out_costs_more_than_a_hundred_vaults_with_the_minimum_capital`, `exits_leave_the_bid_reserve_in_every_era_and_with_any_capital`,
 `watcher_with_the_minimum_capital_pays_the_largest_exit_beside_unredeemable_credit`, `watcher_with_too_little_capital_cannot_join_or_fails_a_duty`.
+
+## Replacements bid every coin
+
+A process test then failed in about two runs of seven, with a watcher that had no coins left after full blocks. A lease renewal that does not confirm is cancelled and posted again,
+and each new post had to replace the last one at a quarter more. The log showed bids of 2.5, 2.7 and 3.4 × 10^8 out of 5 × 10^8, although a move may bid only half.
+Past its class's allowance, a replacement now adds 1. **Test:** `series_of_cancelled_moves_bids_about_half_of_the_coins`.

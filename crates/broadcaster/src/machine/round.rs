@@ -317,7 +317,13 @@ impl FeeMachine {
             let Some(deficit) = offer.compute_deficit(&self.queue, rate) else { return true };
             match pool.select_coins(offer, deficit, change_count > 1) {
                 Some((_, Some(replaced_rate))) if replaced_rate >= rate && rate < max_rate => {
-                    rate = step_up(replaced_rate).min(max_rate);
+                    // Whole steps past the allowance would let a series of replacements bid every coin.
+                    let allowed_rate =
+                        budget.compute_block_allowance(offer.class) / offer.slot_count;
+                    rate = step_up(replaced_rate)
+                        .min(allowed_rate)
+                        .max(replaced_rate + 1)
+                        .min(max_rate);
                 }
                 Some((coins, _)) => break coins,
                 None => return false,

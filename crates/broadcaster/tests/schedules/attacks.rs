@@ -308,3 +308,22 @@ fn keeping_a_move_out_after_exits_costs_more_than_a_hundred_vaults() {
 fn keeping_a_move_out_costs_more_than_a_hundred_vaults_with_the_minimum_capital() {
     check_outbidding_cost_after_exits(2 * MAX_VAULT_AMOUNT);
 }
+
+/// A lease renewal that does not confirm is cancelled and posted again in this way.
+#[test]
+fn series_of_cancelled_moves_bids_about_half_of_the_coins() {
+    let mut world = World::new(1, 10 * CAPITAL);
+    for _ in 0..8 {
+        let id =
+            world.node.submit_post(Post::from_outputs(Class::Move, vec![build_open_output(0)]));
+        world.run_blocks(3);
+        world.node.events.push(Event::Cancel(id));
+    }
+    world.run_node();
+    let bands = world.chain.ledger.get_fee_market().bands;
+    let own_rate = bands.iter().map(|band| band.fee_rate).filter(|rate| *rate <= CAPITAL).max();
+    assert!(
+        (CAPITAL / 2..CAPITAL / 2 + 100).contains(&own_rate.unwrap()),
+        "the bid is {own_rate:?}"
+    );
+}
