@@ -239,7 +239,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let min_fee = record.get_base_fee().unwrap_or_default().saturating_add(Amount(1));
         let rate = self.get_coin_wallet()?.get_client().quote_base_fee().await?;
         let fee = rate.min(record.rows[0].terms.amount).max(min_fee);
-        if self.spend_back(&record.list_reserved_coins(), sequence, fee).await? {
+        if self.prepare_cancellation(record).await?
+            && self.spend_back(&record.list_reserved_coins(), sequence, fee).await?
+        {
             record.fail_due_rows(&Failure::Cancelled);
             return Ok(());
         }

@@ -82,8 +82,16 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let Method::Deposit { key, max_fee, certified, .. } = record.method.clone() else {
             return Ok(());
         };
+        let is_current = match (&certified, self.restore_funding(record).await?) {
+            // Another device's deposit may lack this one's coin, so both could confirm.
+            (Some(deposit), Some(KeyUse::Funded(coins))) => {
+                self.check_side_key(record).await?;
+                coins.iter().all(|it| deposit.terms.inputs.contains(&it.outpoint.to_protocol()))
+            }
+            (_, key_use) => key_use.is_none(),
+        };
         let mut lock = None;
-        let mut deposit = match certified {
+        let mut deposit = match certified.filter(|_| is_current) {
             Some(deposit) => PendingDeposit { is_new: false, ..*deposit },
             None => {
                 lock = Some(self.acquire_lock(COIN_LOCK).await?);
@@ -122,6 +130,34 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             Err(error) => return Err(error.into()),
         }
         Ok(())
+    }
+
+    /// Broadcasts the funding of a stored deposit that the base ledger does not have. Other devices
+    /// may have used its key meanwhile, so this then returns what that key shows.
+    async fn restore_funding(&self, record: &Record) -> Result<Option<KeyUse>, Error> {
+        let (Method::Deposit { key, certified: Some(deposit), .. }, Some(txid)) =
+            (&record.method, record.get_txid())
+        else {
+            return Ok(None);
+        };
+        let client = self.get_coin_wallet()?.get_client();
+        let stored = client.get_base_client().get_transaction(txid.to_bitcoin()).await;
+        if stored.map_err(ClientError::from)?.is_some() {
+            return Ok(None);
+        }
+        for ancestor in &deposit.ancestors {
+            // A confirmed ancestor is refused too. The deposit's tracker reports a conflict.
+            client.broadcast_transaction(ancestor).await.ok();
+        }
+        match *key {
+            Some(key) => self.read_deposit_key(key, Some(record)).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Restores the coins that a cancellation spends. Returns false if the key has ended already.
+    pub(crate) async fn prepare_cancellation(&self, record: &Record) -> Result<bool, Error> {
+        Ok(matches!(self.restore_funding(record).await?, None | Some(KeyUse::Funded(_))))
     }
 
     /// Returns `None` if the key has a deposit or a cancellation already.

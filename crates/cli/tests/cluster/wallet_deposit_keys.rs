@@ -69,3 +69,68 @@ async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow
     assert_eq!(client.get_account(keys.get_address()).await?.balance.0, balance.0 + AMOUNT.0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet =
+        tovana_harness::devnet::Devnet::start(fixture.options.build_devnet_config()).await?;
+    let (client, admin) = (Client::new(devnet.network.clone())?, &devnet.base_admin);
+    // Each case has its own account, so that their coins are separate.
+    let keys = [0, 1, 2].map(|index| devnet.config.get_accounts().derive_account_keys(index));
+    let start_device = |index: usize| {
+        let transport = ClientTransport::new(Wallet::new(client.clone(), keys[index].clone()));
+        Engine::new(MemoryStore::default(), transport, keys[index].clone())
+    };
+    let build_request = |index: usize| {
+        let rows = vec![Terms::new(Payee::Account(keys[index].get_address()), AMOUNT)];
+        Request { key: Some("may".to_owned()), ..Request::new(Kind::Deposit, rows) }
+    };
+    let request_coin = async |index: usize, amount| {
+        let coin = TxOut::to_key(keys[index].payout.get_output_key(), Amount(amount));
+        admin.request_coins(vec![coin.to_bitcoin()]).await?;
+        admin.mine_blocks(6).await.map(drop)
+    };
+
+    admin.set_block_interval(None).await?;
+    for index in 0..keys.len() {
+        request_coin(index, 1_000_000).await?;
+    }
+    let devices = [0, 1, 2].map(start_device);
+    for (index, device) in devices.iter().enumerate() {
+        let registered = Notify::new();
+        let report_registered = |event| {
+            if matches!(event, Event::Registered { .. }) {
+                registered.notify_one();
+            }
+        };
+        tokio::select! {
+            result = device.pay(build_request(index), &report_registered) => {
+                panic!("the deposit ended with {result:?}");
+            }
+            () = registered.notified() => {}
+        }
+    }
+    admin.drop_transactions(None).await?;
+    request_coin(0, 100_000_000).await?;
+    admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
+
+    let report = start_device(0).pay(build_request(0), &|_| {}).await?;
+    assert!(matches!(report.outcome, Outcome::Paid), "{report:?}");
+    let report = devices[0].resume("may", Default::default(), &|_| {}).await?;
+    assert!(matches!(report.outcome, Outcome::Paid), "{report:?}");
+
+    let report = start_device(1).cancel("may", &|_| {}).await?;
+    assert!(matches!(report.outcome, Outcome::Failed(Failure::Cancelled)), "{report:?}");
+    let result = devices[1].resume("may", Default::default(), &|_| {}).await;
+    assert!(!result.is_ok_and(|report| matches!(report.outcome, Outcome::Paid)));
+
+    let report = devices[2].cancel("may", &|_| {}).await?;
+    assert!(matches!(report.outcome, Outcome::Failed(Failure::Cancelled)), "{report:?}");
+
+    let start = devnet.config.starting_balance.0;
+    for (keys, expected) in keys.iter().zip([start + AMOUNT.0, start - 110, start]) {
+        assert_eq!(client.get_account(keys.get_address()).await?.balance.0, expected);
+    }
+    Ok(())
+}
