@@ -17,7 +17,7 @@ must be paid during the outage. But nobody can pay it while every node is down. 
 |---|---|
 | The timeout alone | A total outage reorders a block in the watchers' custody. |
 | A conditional seal, as first designed | Four counterexamples, below. With their repairs it holds against a fork. |
-| **A seal that the watcher withholds until its custody log has settled** | Every property holds, with less state and fewer rules. Selected. |
+| **A seal that the watcher withholds until its custody log has settled** | The modelled properties hold, with less state and fewer rules. Selected, with [repairs that are not modelled yet](#review). |
 
 ### The conditional seal, and how it failed
 
@@ -57,7 +57,7 @@ An honest watcher:
 2. Checkpoints its log, demands what it lacks, and names its longest prefix, as for any checkpoint.
 3. Seals `h` once three things hold:
    - `h` is at least `T − challenge_window − 60` blocks old. Any age past the end of receipts is safe, and this one leaves room for an absence.
-   - The settled log is as long as the longest one for which it signed custody or served a receipt, or it has proof of a faulty quorum. Proof is an admitted header that differs in any field from what its own segments give, as [the fronting audit](bug-fork-takes-fronted-coins.md) computes it, or a refusal of its own checkpoint.
+   - The settled log is as long as the longest one for which it signed custody or served a receipt, or it has proof of a faulty quorum. Proof is an admitted header that differs in any field from what its own segments give, as [the fronting audit](bug-fork-takes-fronted-coins.md) computes it, or a refusal of its own checkpoint although that is longer than the admitted log.
    - Its lease has been live for `T` blocks, so that operators which return a day after it still checkpoint and settle. A lost disk counts as a lapse.
 
 An honest operator applies the same three conditions to its own log and its uptime.
@@ -81,6 +81,20 @@ Wrong guesses on the way:
 
 - I first let the watcher sign custody of any log as long as the admitted one. The model found a fork of equal length that is voided before the watcher reads the chain again. The rule now compares headers.
 - I expected a return delay of 1,439 blocks to be enough, as it is for the conditional seal. With no protected checkpoints, it must cover the settlement too.
+
+## Review
+
+A model that did not write the design attacked it by reading. The repairs below are argued, and must be modelled before the seal is built.
+
+| Find | Repair |
+|---|---|
+| A quorum gives the watcher custody of more data than it can post in `D` blocks, and demands each of its checkpoints late. Each is void with no proof of a fault, so the watcher never seals. | The watcher signs custody only while the unsettled data is within what it can post alone in `D` blocks. Above that, receipts take the operators' custody. |
+| The watcher signs custody at `h` + 1,260, and is then away for the 480 blocks that it may be. A withheld checkpoint at its return becomes void at `h` + 2,940, which is past two days. | It stops signing custody at `h` + 900, so that its log settles by `h` + 2,590. An operation is normally covered by `h` + 740. |
+| A lost disk restarts the wait of `T`, even with a mirror. | None yet. The mirror does not hold the custody length, so this delays exits and loses nothing. |
+| One watcher's lease lapses, and the other signs custody alone. Every node crashes, and only the first returns. It seals after `T`, and the receipt is reordered. | None: that watcher cannot tell this from the loss of every other node. The model promises only blocks that every honest watcher signed, or whose operators return in time. |
+
+The review also named what the model does not show. The exit's bound is checked only with one honest watcher that stays up. Custody is not promised against an exit from before the upgrade.
+The first row of the table above runs with no return delay, which only helps the adversary. Data volume and refused checkpoints are not modelled.
 
 ## Costs and limits
 
