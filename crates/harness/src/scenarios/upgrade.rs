@@ -17,7 +17,7 @@ use super::disputes::{
     wait_until_slashed,
 };
 use super::{Options, Run};
-use crate::check::{Chain, Claim, Report};
+use crate::check::{Chain, Claim, Report, list_claims};
 use crate::devnet::{DevnetConfig, NodeId};
 use crate::load::{BridgeWorkload, Load, LoadOptions, Workload};
 use crate::wait::wait_for;
@@ -229,9 +229,22 @@ async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<()
     // Without this signer there is no Release, so the presigned Repay must work.
     run.devnet.kill_nodes(&[CHEATER]);
     redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await?;
+    wait_for_new_claim(run, first_index).await?;
     run.accelerate_claim_timeout().await?;
     let is_repayment = |claim: &Claim| claim.vault_index >= first_index && is_repaid(claim);
     wait_for_claims(run, "a new vault repays", &[HONEST_OPERATOR], 1, is_repayment).await.map(drop)
+}
+
+/// The Claim follows the settlement of its Redeem and a failed Release. Nodes need wall time for both,
+/// so they run before the clock accelerates, and `claim_timeout` counts from the Claim.
+async fn wait_for_new_claim(run: &Run, first_index: VaultIndex) -> anyhow::Result<()> {
+    let (address, parameters) = (run.devnet.get_address(HONEST_OPERATOR), run.get_parameters());
+    let member = run.devnet.network.genesis.members.iter().find(|it| it.address == address);
+    let claim_root = member.context("the honest operator is no genesis member")?.claim_root;
+    let is_new = |claim: &Claim| claim.claim_root == claim_root && claim.vault_index >= first_index;
+    let block_count = 2 * parameters.availability_window + parameters.max_availability_delay;
+    let has_claim = |chain: &Chain| list_claims(chain).iter().any(is_new);
+    run.wait_for_chain("a new vault is claimed", block_count, has_claim).await
 }
 
 async fn find_free_vault(run: &Run, first_index: VaultIndex) -> anyhow::Result<Vault> {
