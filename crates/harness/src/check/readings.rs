@@ -33,6 +33,10 @@ impl<'a> Readings<'a> {
         Self { ledger, unmatched: readings.collect() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.unmatched.is_empty()
+    }
+
     pub fn remove_matches(&mut self, model: &Model) {
         self.unmatched.retain(|reading| {
             // The totals take a pass over all accounts.

@@ -50,7 +50,7 @@ pub(super) fn replay_ledger(
     // The audit takes time, so a reading may show any state from its start on.
     let start = log.headers.iter().rfind(|header| header.height <= run.ledger.start_height);
     let (start, imported_height) = (start.unwrap_or(log.get_head()), run.ledger.totals.base_height);
-    let is_head_audited =
+    let is_head_height =
         (start.base_height..=log.get_head().base_height).contains(&imported_height);
     let mut readings = Readings::collect(run);
 
@@ -72,10 +72,13 @@ pub(super) fn replay_ledger(
                 ),
             );
         }
-        if !is_head_audited && model.height >= imported_height {
+        if model.height >= imported_height {
             readings.remove_matches(model);
         }
     }
+    // Forced imports follow the base tip, so a lagging head can have the same height.
+    let is_forced_reading = run.ledger.totals.forced_import_count > 0 && readings.is_empty();
+    let is_head_audited = is_head_height && !is_forced_reading;
     let fork_index = settled.find_fork_index();
     report.operator_loss_total = Some(sum_operator_losses(run, &settled.model));
     let mut displaced_segments = std::mem::take(&mut settled.displaced_segments);
@@ -84,6 +87,7 @@ pub(super) fn replay_ledger(
             &settled.model.schedule.steps[..=log.get_head().base_height.0 as usize];
         let resumption = imported_steps.iter().rposition(|step| step.is_resumption);
         drop(settled);
+        readings = Readings::collect(run);
         let resumption = BaseHeight(resumption.unwrap_or(0) as u32);
         let head = execute_head(run, log, resumption, report, |model| {
             if model.segment_count >= start.segment_count {
