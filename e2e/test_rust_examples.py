@@ -11,17 +11,19 @@ def build_command(devnet: Devnet, name: str) -> list[Path]:
     return [TARGET_DIRECTORY / "debug/examples" / name, devnet.directory / "network.toml"]
 
 
-def run_example(devnet: Devnet, name: str) -> str:
-    return subprocess.check_output(build_command(devnet, name), text=True, timeout=TIMEOUT_SECONDS)
+def run_example(devnet: Devnet, name: str, *arguments: Path) -> str:
+    command = [*build_command(devnet, name), *arguments]
+    return subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
 
 
 def test_transfer(devnet: Devnet) -> None:
     assert "is final" in run_example(devnet, "transfer")
 
 
-def test_withdraw(devnet: Devnet) -> None:
-    output = run_example(devnet, "withdraw")
-    assert "paid by" in output and "Credited" in output
+def test_withdraw(devnet: Devnet, tmp_path: Path) -> None:
+    output = run_example(devnet, "withdraw", tmp_path)
+    assert output.count("is paid; repeat: false") == 2 and "Credited" in output
+    assert run_example(devnet, "withdraw", tmp_path).count("is paid; repeat: true") == 2
 
 
 def test_accept_payments(devnet: Devnet, activity: Any) -> None:
