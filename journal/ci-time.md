@@ -49,8 +49,21 @@ It took 1,224 s. Ten tests failed, and several of them waited for a timeout firs
 | `alerts` | 403 | 442 |
 | All others | | 289 |
 
-The sum is 11.5 minutes of 32 cores, which is a lower bound for a run on an idle machine.
+The sum is 11.5 minutes of 32 cores, which is a loose lower bound: the releases cost twice as much from a clean clone.
 The guard's simulation, at nice 19, ended minutes after every other test. It now starts first, at nice 11, which has six times the weight.
+
+## Full overlap failed
+
+Two runs on an otherwise idle machine showed that the schedule above saturates it, and that priorities do not protect a test from that. Both were stopped before their end.
+
+| Schedule | Result |
+|---|---|
+| 16 devnets, beside the builds of the releases and the alerts, from a clean clone | The build took 274 s, and the releases 743 s with 3,824 s of CPU time. After 16 minutes, about 50 process tests had yet to pass. A watcher paid an exit 123 blocks late at 10 ms a block, and an alert test timed out with a failed scrape. |
+| 10 devnets, five of them tests of deadlines, beside the alerts, the upgrade tests and `e2e`, with nothing to build | The machine was still saturated, at a load average of over 900. A lagging replica exposed a race in the checker, which compared a forced ledger's totals with the head's. |
+
+Every failure from load was in a test of a deadline or an alert. So those tests again get six cores each and run before the other process tests, no devnet
+starts during the builds, and the stages with devnets take turns. **That misses the goal of 20 minutes.** From the tests' times I estimate 30 to 35.
+The CPU time is too large for overlap alone: the next gains must come from cheaper devnets, from lockstep in the tests that have no deadline, and from cheaper builds of the releases.
 
 ## What did not help
 
