@@ -62,7 +62,7 @@ Two runs on an otherwise idle machine showed that the schedule above saturates i
 | 10 devnets, five of them tests of deadlines, beside the alerts, the upgrade tests and `e2e`, with nothing to build | The machine was still saturated, at a load average of over 900. A lagging replica exposed a race in the checker, which compared a forced ledger's totals with the head's. |
 
 Every failure from load was in a test of a deadline or an alert. So those tests again get six cores each and run before the other process tests, no devnet
-starts during the builds, and the stages with devnets take turns. **That misses the goal of 20 minutes.** From the tests' times I estimate 30 to 35.
+starts during the builds, and the stages with devnets take turns. **That misses the goal of 20 minutes.** From the tests' times I estimate 35 to 42, against 43 before with fewer tests.
 The CPU time is too large for overlap alone: the next gains must come from cheaper devnets, from lockstep in the tests that have no deadline, and from cheaper builds of the releases.
 
 ## What did not help
