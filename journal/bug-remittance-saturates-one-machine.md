@@ -18,3 +18,19 @@ The fix is not enough on every machine. These are the scenario's first 100 s, wi
 Setups between operators have since been made to [yield to receipts](channel-setup-priority.md).
 
 The interruption cut off the load in the first two runs of the second row, so their counts can include transfers that were still in flight.
+
+## With custody and fronting under a checkpoint
+
+The whole scenario ran alternately on an idle 32-core machine, with `c4f46e39` in era 2 and `da0531d1` in era 3. The second also has channel setups that yield. No transfer timed out in any run.
+
+| Seed | Commit | p50, ms | p99, ms | CPU, s | Withdrawals not fronted within 10 blocks |
+|---|---|---|---|---|---|
+| 61871 | `c4f46e39` | 2,330 | 7,175 | 11,098 | 0 |
+| 61871 | `da0531d1` | 522 | 3,936 | 10,025 | 14 |
+| 61872 | `c4f46e39` | 178 | 2,406 | 9,626 | 0 |
+| 61872 | `da0531d1` | 374 | 3,685 | 10,057 | 14 |
+| 61873 | `c4f46e39` | 185 | 1,791 | 9,571 | 0 |
+| 61873 | `da0531d1` | 395 | 4,424 | 10,527 | 20 |
+
+The first run lost 44 s to the host, and the others under 6. So on a saturated machine the new code is slower, although it is faster across emulated regions. No change was timed alone, and the cause is not established.
+One guess is that a starved watcher is over 100 ms late, so that all 40 operators sign custody too. A Payout has 2 or 3 blocks of slack where it had 9, so a receipt or checkpoint that is seconds late now misses the tenth block.
