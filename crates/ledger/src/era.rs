@@ -135,6 +135,11 @@ impl Rules {
         self.era_2.map(|era| era.early_window)
     }
 
+    /// Whether a deadline starts forced progress only once its height is sealed.
+    pub fn requires_seals(&self) -> bool {
+        self.get_era() >= Era::Three
+    }
+
     /// Whether a paid demand has a capped price, none of which goes to the checkpoint's poster.
     pub(crate) fn caps_demand_price(&self) -> bool {
         self.era_2.is_some()
@@ -165,6 +170,11 @@ impl Rules {
     /// verified. A Payout that confirms after that refund pays the user a second time.
     pub(crate) fn expires_pending_withdrawals(&self) -> bool {
         self.era_2.is_none()
+    }
+
+    /// Whether a Payout after `connector_deadline` cannot make the log debit an expired withdrawal.
+    pub(crate) fn expires_logged_withdrawals(&self) -> bool {
+        self.get_era() >= Era::Three
     }
 
     /// Whether a logged operation, and the certificate of a funded vault, stay valid through an

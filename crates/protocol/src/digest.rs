@@ -63,6 +63,7 @@ pub enum Domain {
     VerdictKey = 64,
     LabelSeed = 65,
     SelectionSeed = 66,
+    Seal = 67,
     ChannelOffer = 80,
     ChannelReceipt = 81,
     ChannelBackup = 82,

@@ -129,6 +129,11 @@ impl Parameters {
         self.get_max_unsettled_bytes() / 8 * 7
     }
 
+    /// The most unsettled side data that one node could post alone within `max_availability_delay`.
+    pub fn get_max_solo_posted_bytes(&self) -> u64 {
+        self.get_max_unsettled_bytes() / 8
+    }
+
     /// The number of blocks mined after a block by the time that it is final.
     pub fn get_finality_depth(&self) -> u32 {
         self.confirmations.saturating_sub(1)
@@ -139,6 +144,19 @@ impl Parameters {
     pub fn get_settlement_delay(&self) -> u32 {
         (self.availability_window.saturating_add(self.availability_window / 4))
             .saturating_add(self.max_availability_delay)
+    }
+
+    /// How many blocks before an inclusion deadline a watcher seals it. It covers an absence and
+    /// the seal's confirmation, and receipts have stopped by then.
+    pub fn get_seal_margin(&self) -> u32 {
+        (self.challenge_window.saturating_add(self.select_timeout.saturating_mul(2)))
+            .min(self.get_settlement_delay())
+    }
+
+    /// The age in blocks from which an operator may seal a height, so that funds do not freeze if
+    /// every watcher is gone. It scales with `inclusion_timeout`, and is 30 days by default.
+    pub fn get_operator_seal_age(&self) -> u32 {
+        self.inclusion_timeout.saturating_mul(180) / 11
     }
 
     /// The blocks from an announcement until a silent watcher can be passed over. A user who sees

@@ -12,12 +12,18 @@ use crate::{LogId, SegmentOutline, Settlement, Source};
 
 /// How far the first unfinished checkpoint has executed. It lasts across heights.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Usage {
+pub(crate) struct Usage {
     /// The end of the previous checkpoint.
     first_segment: u64,
     segment_count: u64,
     weight: u64,
     import_cost: u64,
+}
+
+impl Usage {
+    pub fn get_next_segment(&self) -> u64 {
+        self.first_segment + self.segment_count
+    }
 }
 
 impl<S: Store> Settlement<S> {
@@ -33,7 +39,7 @@ impl<S: Store> Settlement<S> {
         execution.log = LogId { root: grant.log_root, segment_count: grant.segment_count };
         let imported_height = self.ledger.get_imported_height();
         let may_import = imported_height < grant.imported_height;
-        let segment_index = usage.first_segment + usage.segment_count;
+        let segment_index = usage.get_next_segment();
 
         let (mut task, mut import_origin) = (Task::SelectNext, None);
         if segment_index < grant.segment_count && usage.weight < grant.data_weight {

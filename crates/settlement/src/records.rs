@@ -1,12 +1,14 @@
 //! Settlement's own records, which share a tree with its instance of the schedule.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tovana_ledger::schedule;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::game::Verdict;
 use tovana_protocol::{BaseHeight, Digest, Domain, VaultIndex};
 use tovana_state::{Key, ReadStore};
 
 use crate::BlockRecord;
+use crate::metering::Usage;
 
 /// A [`ChallengeRecord`] is under the game's verdict key, which has its own domain.
 #[derive(BorshSerialize)]
@@ -30,8 +32,15 @@ pub struct ChallengeRecord {
     pub verdict: Verdict,
 }
 
-/// Reads the records tree. No record changes once it is written.
-pub trait Records: ReadStore {
+/// Reads the records tree. No record of a block, Claim or Challenge changes once it is written.
+pub trait Records: ReadStore + Sized {
+    /// Returns the length of the log that no forced import can overtake any more, after a finished
+    /// height. It includes the executed part of a checkpoint that takes several heights.
+    fn count_executed_segments(&self) -> u64 {
+        let usage: Usage = self.get(&RecordKey::Usage.to_key()).unwrap_or_default();
+        usage.get_next_segment().max(schedule::get_progress(self).segment_count)
+    }
+
     fn get_block(&self, height: BaseHeight) -> Option<BlockRecord> {
         self.get(&RecordKey::Block(height).to_key())
     }

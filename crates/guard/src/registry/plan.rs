@@ -147,7 +147,7 @@ pub(super) fn list_unattested(
     let (registry, height) =
         (schedule::get_registry(records), schedule::get_progress(records).height);
     if !registry.get_entry(watcher).is_some_and(|entry| entry.is_active(parameters, height))
-        || schedule::is_forced_progress_near(records, parameters)
+        || !schedule::can_settle_early(records, parameters)
     {
         return Vec::new();
     }

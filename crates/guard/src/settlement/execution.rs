@@ -1,9 +1,8 @@
 //! Runs settlement behind the finalized base chain.
 
-use tovana_ledger::schedule;
-use tovana_protocol::base::{PostedSegments, Tag};
+use tovana_ledger::schedule::{self, CheckpointRecord};
+use tovana_protocol::base::{PostedSegments, PrefixSegments, Tag};
 use tovana_prover::HistoryError;
-use tovana_state::Tree;
 
 use super::VerifiedSegments;
 use crate::Guard;
@@ -39,19 +38,30 @@ fn store_posted_segments(guard: &Guard) -> anyhow::Result<()> {
     let block =
         guard.base.get_finalized_block(height)?.ok_or(HistoryError::MissingBlock(height))?;
     for output in block.block.txdata.iter().filter_map(|transaction| transaction.output.last()) {
-        if let Some(Tag::PostedSegments(post)) = Tag::from_script(output.script_pubkey.as_bytes()) {
-            store_post(guard, &head.settlement.records, post)?;
+        let records = &head.settlement.records;
+        let (checkpoint, post) = match Tag::from_script(output.script_pubkey.as_bytes()) {
+            Some(Tag::PostedSegments(post)) => {
+                (schedule::get_checkpoint(records, post.checkpoint_index), post)
+            }
+            Some(Tag::PrefixSegments(PrefixSegments { header_digest, post })) => {
+                (schedule::get_prefix(records, post.checkpoint_index, &header_digest), post)
+            }
+            _ => continue,
+        };
+        if let Some(checkpoint) = checkpoint {
+            store_post(guard, checkpoint, post)?;
         }
     }
     Ok(())
 }
 
-/// Ignores a post that this node does not need, or that is not part of a pending checkpoint. Only
-/// the disk may make it fail, because an error stops settlement at this block.
-fn store_post(guard: &Guard, records: &Tree, post: PostedSegments) -> anyhow::Result<()> {
-    let Some(checkpoint) = schedule::get_checkpoint(records, post.checkpoint_index) else {
-        return Ok(());
-    };
+/// Ignores a post that this node does not need, or that is not part of `checkpoint`. Only the
+/// disk may make it fail, because an error stops settlement at this block.
+fn store_post(
+    guard: &Guard,
+    checkpoint: CheckpointRecord,
+    post: PostedSegments,
+) -> anyhow::Result<()> {
     if guard.settlement.data.is_stored(&checkpoint) || checkpoint.check_post(&post).is_err() {
         return Ok(());
     }

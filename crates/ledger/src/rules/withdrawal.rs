@@ -120,9 +120,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let (deadline, imported) =
             (withdrawal.connector_deadline, self.store.get_imported_height());
         // Where no nonce cancels a withdrawal, its deadline must, whoever pays it afterwards.
+        let has_binding_deadline = match route {
+            Route::BaseTransaction => self.config.rules.identifies_withdrawals_by_connector(),
+            Route::Segment => self.config.rules.expires_logged_withdrawals(),
+        };
         let is_cancelled = |payout: &PayoutRecord| {
-            route == Route::BaseTransaction
-                && self.config.rules.identifies_withdrawals_by_connector()
+            has_binding_deadline
                 && payout.height.unwrap_or(imported).min(self.get_execution_height(route))
                     > deadline
         };

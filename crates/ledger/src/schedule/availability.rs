@@ -199,31 +199,10 @@ pub(super) fn accept_post(
 ) -> Result<(), ScheduleError> {
     let index = post.checkpoint_index;
     let mut checkpoint = get_checkpoint(store, index).ok_or(ScheduleError::NotDemanded(index))?;
-    let Availability::Demanded { missing_count } = checkpoint.availability else {
-        return Err(ScheduleError::NotDemanded(index));
-    };
-    let segments = checkpoint.check_post(post)?;
-    checkpoint.availability = match missing_count - mark_posted(store, index, segments) {
-        0 => Availability::Posted,
-        missing_count => Availability::Demanded { missing_count },
-    };
+    let bitmap = PostedBitmap { checkpoint_index: index, prefix: None };
+    checkpoint.availability = bitmap.record_post(store, &checkpoint, post)?;
     checkpoint.save(store);
     Ok(())
-}
-
-/// Returns how many of `segments` had not been posted before.
-fn mark_posted(store: &mut impl Store, checkpoint_index: u64, segments: Range<u64>) -> u64 {
-    let mut new_count = 0;
-    for word_index in segments.start / WORD_BITS..segments.end.div_ceil(WORD_BITS) {
-        let key = get_word_key(checkpoint_index, word_index);
-        let mask = (0..WORD_BITS)
-            .filter(|bit| segments.contains(&(word_index * WORD_BITS + bit)))
-            .fold(0u128, |mask, bit| mask | 1 << bit);
-        let word: u128 = store.get(&key).unwrap_or(0);
-        new_count += u64::from((mask & !word).count_ones());
-        store.put(key, &(word | mask));
-    }
-    new_count
 }
 
 pub fn is_segment_posted(
@@ -231,10 +210,62 @@ pub fn is_segment_posted(
     checkpoint_index: u64,
     segment_index: u64,
 ) -> bool {
-    let word = store.get::<u128>(&get_word_key(checkpoint_index, segment_index / WORD_BITS));
-    word.is_some_and(|word| word >> (segment_index % WORD_BITS) & 1 == 1)
+    PostedBitmap { checkpoint_index, prefix: None }.contains(store, segment_index)
 }
 
-fn get_word_key(checkpoint_index: u64, word_index: u64) -> Key {
-    RecordKey::PostedBits { checkpoint_index, word_index }.to_key()
+/// The posted segments of a demanded checkpoint, or of one of its prefixes.
+#[derive(Clone, Copy)]
+pub(super) struct PostedBitmap {
+    pub checkpoint_index: u64,
+    /// The digest of the prefix's header.
+    pub prefix: Option<Digest>,
+}
+
+impl PostedBitmap {
+    pub fn contains(self, store: &impl ReadStore, segment_index: u64) -> bool {
+        let word = store.get::<u128>(&self.get_word_key(segment_index / WORD_BITS));
+        word.is_some_and(|word| word >> (segment_index % WORD_BITS) & 1 == 1)
+    }
+
+    /// Checks `post` against `checkpoint`, and returns the checkpoint's availability after it.
+    pub fn record_post(
+        self,
+        store: &mut impl Store,
+        checkpoint: &CheckpointRecord,
+        post: &PostedSegments,
+    ) -> Result<Availability, ScheduleError> {
+        let Availability::Demanded { missing_count } = checkpoint.availability else {
+            return Err(ScheduleError::NotDemanded(checkpoint.index));
+        };
+        Ok(match missing_count - self.insert_range(store, checkpoint.check_post(post)?) {
+            0 => Availability::Posted,
+            missing_count => Availability::Demanded { missing_count },
+        })
+    }
+
+    /// Returns how many of `segments` had not been posted before.
+    fn insert_range(self, store: &mut impl Store, segments: Range<u64>) -> u64 {
+        let mut new_count = 0;
+        for word_index in segments.start / WORD_BITS..segments.end.div_ceil(WORD_BITS) {
+            let key = self.get_word_key(word_index);
+            let mask = (0..WORD_BITS)
+                .filter(|bit| segments.contains(&(word_index * WORD_BITS + bit)))
+                .fold(0u128, |mask, bit| mask | 1 << bit);
+            let word: u128 = store.get(&key).unwrap_or(0);
+            new_count += u64::from((mask & !word).count_ones());
+            store.put(key, &(word | mask));
+        }
+        new_count
+    }
+
+    fn get_word_key(self, word_index: u64) -> Key {
+        let checkpoint_index = self.checkpoint_index;
+        match self.prefix {
+            None => RecordKey::PostedBits { checkpoint_index, word_index },
+            Some(header_digest) => {
+                RecordKey::PrefixBits { checkpoint_index, header_digest, word_index }
+            }
+        }
+        .to_key()
+    }
 }

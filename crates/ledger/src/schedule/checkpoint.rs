@@ -157,8 +157,9 @@ pub(super) fn admit(
     schedule.last_checkpoint_height = block.height;
     schedule.observe_resumption(record.imported_height);
     schedule.save(store);
-    if let Some(meter) = Meter::load(store) {
+    if let Some(mut meter) = Meter::load(store) {
         meter.charge_checkpoint(&schedule, store, &record, added_weight);
+        meter.save(store);
     }
     Ok(())
 }
@@ -171,21 +172,32 @@ impl Schedule {
         block: &BlockContext,
         checkpoint: &Checkpoint,
     ) -> Result<LogPosition, ScheduleError> {
-        let (header, start) = (&checkpoint.certified_header.header, &self.admitted);
-        let admits_races = self.rules.admits_racing_checkpoints();
-        if self.last_checkpoint_height == block.height && !admits_races {
+        if self.last_checkpoint_height == block.height && !self.rules.admits_racing_checkpoints() {
             return Err(ScheduleError::SecondCheckpoint(block.height));
         }
         if self.checkpoints.end - self.checkpoints.start >= MAX_PENDING_CHECKPOINTS {
             return Err(ScheduleError::TooManyCheckpoints(MAX_PENDING_CHECKPOINTS));
         }
-        self.check_committee(store, block, checkpoint)?;
+        self.check_header(store, block, &self.admitted, checkpoint)
+    }
+
+    /// Checks that the header of `checkpoint` can follow `start`, and returns where it ends.
+    pub(super) fn check_header(
+        &self,
+        store: &impl ReadStore,
+        block: &BlockContext,
+        start: &LogPosition,
+        checkpoint: &Checkpoint,
+    ) -> Result<LogPosition, ScheduleError> {
+        let header = &checkpoint.certified_header.header;
+        Self::check_committee(store, block, start, checkpoint)?;
         if header.base_height >= block.height {
             return Err(ScheduleError::FutureImport(header.base_height));
         }
         let (segment_count, weight) = (header.segment_count, weigh_log(header));
         // A poster cannot know which checkpoint will precede its own. So era 2 checks the prefix
         // with the data: a log with another prefix cannot be posted, and a demand voids it.
+        let admits_races = self.rules.admits_racing_checkpoints();
         let prefix = if admits_races { &Accumulator::default() } else { &start.log };
         let log = (checkpoint.extension.apply(prefix, segment_count))
             .filter(|log| log.compute_root() == header.log_root)

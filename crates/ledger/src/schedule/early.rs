@@ -60,9 +60,20 @@ pub(super) fn advance_window(
     attestations.common_ends.insert(0, common_end);
     attestations.common_ends.resize(early_window as usize, 0);
     attestations.save(store);
-    match schedule.check_forced_progress_margin(store, parameters, 0) {
-        Ok(()) => attestations.common_ends.into_iter().min().unwrap_or(0),
-        Err(_) => 0,
+    match schedule.can_settle_early(store, parameters) {
+        true => attestations.common_ends.into_iter().min().unwrap_or(0),
+        false => 0,
+    }
+}
+
+/// Whether attestations can make a checkpoint due at the current height.
+pub fn can_settle_early(store: &impl ReadStore, parameters: &Parameters) -> bool {
+    Schedule::load(store).can_settle_early(store, parameters)
+}
+
+impl Schedule {
+    fn can_settle_early(&self, store: &impl ReadStore, parameters: &Parameters) -> bool {
+        self.check_forced_progress_margin(store, parameters, 0).is_ok()
     }
 }
 

@@ -45,6 +45,16 @@ pub enum ScheduleError {
     NotRegistered(Address),
     #[error("checkpoint {index} with log root {log_root} is not pending, or is already attested")]
     NotAttestable { index: u64, log_root: Digest },
+    #[error("base height {0} is already sealed, or is not before the seal")]
+    NotSealable(BaseHeight),
+    #[error("seal is not signed by {signer} as a member that may seal base height {sealed_height}")]
+    UnauthorizedSeal { signer: Address, sealed_height: BaseHeight },
+    #[error(
+        "prefix of {segment_count} segments is already named, or not shorter than checkpoint {index}"
+    )]
+    NotANewPrefix { index: u64, segment_count: u64 },
+    #[error("header {0} is not a named prefix of the checkpoint")]
+    UnknownPrefix(Digest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

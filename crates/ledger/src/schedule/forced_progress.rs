@@ -33,6 +33,12 @@ pub fn has_posted_operation(store: &impl ReadStore) -> bool {
     !Schedule::load(store).posted_heights.to_range().is_empty()
 }
 
+/// Returns the height from which forced progress is due unless a checkpoint settles first, whether
+/// or not it is sealed.
+pub fn get_inclusion_deadline(store: &impl ReadStore, parameters: &Parameters) -> BaseHeight {
+    Schedule::load(store).get_inclusion_deadline(store, parameters)
+}
+
 pub(super) fn record_posted_operation(store: &mut impl Store, height: BaseHeight) {
     let mut schedule = Schedule::load(store);
     if schedule.last_posted_height < height {
@@ -91,7 +97,6 @@ impl Schedule {
         }
     }
 
-    /// Returns the height at which forced progress starts unless a checkpoint settles first.
     pub(super) fn get_inclusion_deadline(
         &self,
         store: &impl ReadStore,

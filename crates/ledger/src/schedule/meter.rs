@@ -137,7 +137,7 @@ impl Meter {
         store.get(&RecordKey::Meter.to_key())
     }
 
-    fn save(&self, store: &mut impl Store) {
+    pub fn save(&self, store: &mut impl Store) {
         store.put(RecordKey::Meter.to_key(), self);
     }
 
@@ -148,7 +148,7 @@ impl Meter {
 
     /// Adds the cost of a newly admitted header to `checkpoint`.
     pub fn charge_checkpoint(
-        mut self,
+        &mut self,
         schedule: &Schedule,
         store: &mut impl Store,
         checkpoint: &CheckpointRecord,
@@ -163,7 +163,6 @@ impl Meter {
         let apply_minimum = |cost: u64| cost.max(MIN_CHECKPOINT_COST);
         self.backlog_cost += apply_minimum(cost) - previous_cost.map_or(0, apply_minimum);
         self.charged_height = start.max(checkpoint.imported_height);
-        self.save(store);
     }
 
     /// Returns the most heights by which execution can delay a log of `weight` once it is due.
@@ -207,10 +206,13 @@ impl Meter {
                 Status::Due => {}
                 Status::Waiting => break,
                 Status::Void => {
-                    schedule.admitted = checkpoint.start;
+                    schedule.admitted = checkpoint.start.clone();
                     schedule.checkpoints.start = schedule.checkpoints.end;
                     *self = Self { block_cost: self.block_cost, ..Self::default() };
-                    break;
+                    if let Some(prefix) = schedule.admit_longest_prefix(store, checkpoint) {
+                        self.charge_checkpoint(schedule, store, &prefix, prefix.get_data_weight());
+                    }
+                    continue;
                 }
             }
             let cost_key = RecordKey::CheckpointCost(checkpoint.index).to_key();

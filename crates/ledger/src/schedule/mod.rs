@@ -9,6 +9,7 @@
 //!                        ├─ every watcher attests, early_window (era 2) ──► settled
 //!                        └─ demand ─┬─ all data posted, window over ─────► settled
 //!                                   └─ max_availability_delay too ─► void, with its successors
+//!                                                                      └─ longest posted prefix (era 3) ─► settled
 //! ```
 //!
 //! For each height, call [`begin_block`]. Then call [`meter_transaction`] for each transaction, and
@@ -21,10 +22,12 @@ mod error;
 mod forced_progress;
 mod meter;
 mod packing;
+mod prefix;
 #[cfg(any(test, feature = "testkit"))]
 mod quorum;
 mod records;
 mod registry;
+mod seal;
 pub(crate) mod takeover;
 #[cfg(test)]
 mod tests;
@@ -46,16 +49,20 @@ pub use self::availability::{
 pub use self::checkpoint::{
     Availability, CheckpointRecord, LogPosition, MAX_SEGMENTS_PER_HEIGHT, SEGMENT_WEIGHT, weigh_log,
 };
-pub use self::early::{get_attested_end, get_early_height};
+pub use self::early::{can_settle_early, get_attested_end, get_early_height};
 pub use self::error::{ScheduleError, Suspension};
-pub use self::forced_progress::{MAX_FORCED_IMPORTS_PER_HEIGHT, Mode, has_posted_operation};
+pub use self::forced_progress::{
+    MAX_FORCED_IMPORTS_PER_HEIGHT, Mode, get_inclusion_deadline, has_posted_operation,
+};
 use self::meter::Meter;
 pub use self::meter::{Grant, Workload, get_workload, meter_transaction, sum_import_costs};
 pub use self::packing::pack_post;
+pub use self::prefix::{get_longest_posted_prefix, get_prefix, is_prefix_segment_posted};
 #[cfg(any(test, feature = "testkit"))]
 pub use self::quorum::Quorum;
 use self::records::{RecordKey, Schedule};
 pub use self::registry::get_registry;
+pub use self::seal::{find_unsealed_height, get_sealed_height};
 pub use self::takeover::{
     TakeoverRecord, build_takeover_state, draft_takeover, find_ledger_committee, list_takeovers,
 };
@@ -167,6 +174,9 @@ pub fn observe_tag(
             availability::accept_paid_demand(store, block, transaction, *checkpoint_index)
         }
         Tag::PostedSegments(post) => availability::accept_post(store, post),
+        Tag::Prefix(prefix) => prefix::accept_prefix(store, block, prefix, verify_signature),
+        Tag::PrefixSegments(post) => prefix::accept_prefix_post(store, post),
+        Tag::Seal(seal) => seal::accept_seal(store, block, seal, verify_signature),
         Tag::Registry(tag) => {
             registry::accept_tag(store, block, transaction, tag, verify_signature)
         }
@@ -204,7 +214,7 @@ pub fn get_settled_committee(store: &impl ReadStore) -> SettledCommittee {
 }
 
 /// Whether forced progress is running, or could start before a new checkpoint is certain to be due.
-/// Nothing settles early then.
+/// It assumes that a watcher seals at once, as a faulty one may.
 pub fn is_forced_progress_near(store: &impl ReadStore, parameters: &Parameters) -> bool {
     Schedule::load(store).check_forced_progress_margin(store, parameters, 0).is_err()
 }

@@ -3,14 +3,14 @@
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use tovana_protocol::base::{Checkpoint, OutputKey, PostedSegments};
+use tovana_protocol::base::{Checkpoint, OutputKey, PostedSegments, Prefix, PrefixSegments, Tag};
 use tovana_protocol::merkle::{self, Accumulator};
 use tovana_protocol::{
     CertifiedHeader, Committee, Digest, FinalityCertificate, Genesis, Header, NetworkId, SecretKey,
     Segment,
 };
 
-use super::pack_post;
+use super::{CheckpointRecord, pack_post};
 use crate::Rules;
 
 #[derive(Clone)]
@@ -89,6 +89,17 @@ impl Quorum {
         let mut segments =
             range.map(|index| (index, self.segments[index as usize].clone())).peekable();
         core::iter::from_fn(|| pack_post(checkpoint_index, &log, &mut segments)).collect()
+    }
+
+    /// Returns the tags that name the current header as a prefix of the demanded `checkpoint`, and
+    /// then post its data.
+    pub fn build_prefix_tags(&self, checkpoint: &CheckpointRecord) -> Vec<Tag> {
+        let (checkpoint_index, start) = (checkpoint.index, checkpoint.get_segment_range().start);
+        let prefix = Prefix { checkpoint_index, checkpoint: self.sign_checkpoint(start) };
+        let header_digest = self.header.compute_digest();
+        let posts = self.build_posts(checkpoint_index, start..self.header.segment_count);
+        let wrap_post = |post| Tag::PrefixSegments(PrefixSegments { header_digest, post });
+        [Tag::Prefix(prefix.into())].into_iter().chain(posts.into_iter().map(wrap_post)).collect()
     }
 
     fn build_log(&self, range: Range<u64>) -> merkle::Tree {

@@ -32,6 +32,19 @@ pub(super) enum RecordKey {
     Attestations,
     TakeoverCount,
     Takeover(u64),
+    SealedHeight,
+    Prefix {
+        checkpoint_index: u64,
+        header_digest: Digest,
+    },
+    /// The same as `PostedBits`, for a prefix.
+    PrefixBits {
+        checkpoint_index: u64,
+        header_digest: Digest,
+        word_index: u64,
+    },
+    /// The header digest of a checkpoint's longest prefix whose data is posted.
+    LongestPrefix(u64),
 }
 
 impl RecordKey {

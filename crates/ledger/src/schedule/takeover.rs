@@ -17,7 +17,7 @@ use tovana_protocol::{
 use tovana_state::{ReadStore, Store};
 
 use super::records::{RecordKey, Schedule};
-use super::{BlockContext, Mode, SEGMENT_WEIGHT, ScheduleError, get_settled_position};
+use super::{BlockContext, LogPosition, Mode, SEGMENT_WEIGHT, ScheduleError, get_settled_position};
 use crate::Queries;
 
 /// More side blocks than consensus can order in the time of one base block.
@@ -37,8 +37,15 @@ pub fn find_ledger_committee(
     ledger: &impl Queries,
     tag: &Tag,
 ) -> Option<Committee> {
-    let is_required = matches!(tag, Tag::Checkpoint(_) | Tag::Takeover(_));
-    is_required.then(|| ledger.get_elected_committee(super::get_progress(store).forced_height))?
+    let get_height = || super::get_progress(store).forced_height;
+    match tag {
+        Tag::Checkpoint(_) | Tag::Takeover(_) | Tag::Prefix(_) => {
+            ledger.get_elected_committee(get_height())
+        }
+        // The seated operators exist from genesis on, and an elected committee does not.
+        Tag::Seal(_) => Some(ledger.get_roster(get_height())?.operators.into_iter().collect()),
+        _ => None,
+    }
 }
 
 /// Returns the takeover that the current block would admit once it has its votes.
@@ -94,12 +101,12 @@ pub(crate) fn record_takeover(store: &mut impl Store, record: &TakeoverRecord) {
 
 impl Schedule {
     pub(super) fn check_committee(
-        &self,
         store: &impl ReadStore,
         block: &BlockContext,
+        start: &LogPosition,
         Checkpoint { certified_header, committee, .. }: &Checkpoint,
     ) -> Result<(), ScheduleError> {
-        let (actual, expected) = (committee.compute_digest(), self.admitted.next_committee);
+        let (actual, expected) = (committee.compute_digest(), start.next_committee);
         if actual != expected {
             return Err(ScheduleError::WrongCommittee { actual, expected });
         }

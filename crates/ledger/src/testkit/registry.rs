@@ -1,11 +1,11 @@
-//! Transactions of the watcher registry and of early settlement.
+//! Transactions of the watcher registry, of early settlement and of seals.
 
 use alloc::vec;
 use alloc::vec::Vec;
 
-use tovana_protocol::Amount;
-use tovana_protocol::base::{Attestation, Tag, Transaction};
+use tovana_protocol::base::{Attestation, Seal, Tag, Transaction};
 use tovana_protocol::registry::{Change, Lease, RegistryTag, SignedChange};
+use tovana_protocol::{Amount, BaseHeight};
 
 use super::{Actor, TestNetwork};
 use crate::Queries;
@@ -52,6 +52,11 @@ impl TestNetwork {
         let attestation =
             Attestation::sign(&network_id, &key, checkpoint.index, checkpoint.log_root);
         self.build_tagged(Vec::new(), &Tag::Attestation(attestation))
+    }
+
+    pub fn build_seal(&mut self, actor: Actor, sealed_height: BaseHeight) -> Transaction {
+        let seal = Seal::sign(&self.config.network_id, &actor.derive_key(), sealed_height);
+        self.build_tagged(Vec::new(), &Tag::Seal(seal))
     }
 
     pub fn mine_renewal(&mut self, actor: Actor) {

@@ -64,6 +64,24 @@ pub struct PostedSegments {
     pub proof: RangeProof,
 }
 
+/// Names a shorter log that settles if a demanded checkpoint becomes void, once its data is posted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Prefix {
+    /// The demanded checkpoint.
+    pub checkpoint_index: u64,
+    /// It must be admissible at the start of the demanded one.
+    pub checkpoint: Checkpoint,
+}
+
+/// Consecutive segments of a [`Prefix`] that an earlier transaction has named.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PrefixSegments {
+    /// The digest of the prefix's header.
+    pub header_digest: Digest,
+    /// It names the demanded checkpoint, and its proof is against the prefix's log root.
+    pub post: PostedSegments,
+}
+
 impl WatcherDemand {
     pub fn sign(
         network_id: &NetworkId,

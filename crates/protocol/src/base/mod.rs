@@ -6,15 +6,19 @@
 mod checkpoint;
 mod finality;
 mod identifiers;
+mod seal;
 mod statement;
 mod tag;
 mod takeover;
 mod transaction;
 
-pub use checkpoint::{Attestation, Checkpoint, DemandGrant, PostedSegments, WatcherDemand};
+pub use checkpoint::{
+    Attestation, Checkpoint, DemandGrant, PostedSegments, Prefix, PrefixSegments, WatcherDemand,
+};
 pub use finality::FinalizedBlock;
 pub(crate) use identifiers::start_tagged_hash;
 pub use identifiers::{BlockHash, OutPoint, OutputKey, TransactionPosition, Txid, hash_twice};
+pub use seal::Seal;
 pub(crate) use statement::limit_signed_height;
 pub use statement::{ChannelBond, LeaseRenewal};
 pub use tag::Tag;

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     Attestation, ChannelBond, Checkpoint, DemandGrant, LeaseRenewal, OutPoint, PostedSegments,
-    Takeover, Transaction, TxOut, WatcherDemand,
+    Prefix, PrefixSegments, Seal, Takeover, Transaction, TxOut, WatcherDemand,
 };
 use crate::registry::RegistryTag;
 use crate::{Address, Amount, Commit, Digest, Era, FormatVersion, VaultIndex, decode, encode};
@@ -68,6 +68,9 @@ pub enum Tag {
     Registry(Box<RegistryTag>),
     Attestation(Attestation),
     Takeover(Box<Takeover>),
+    Seal(Seal),
+    Prefix(Box<Prefix>),
+    PrefixSegments(PrefixSegments),
 }
 
 impl Tag {
@@ -87,6 +90,7 @@ impl Tag {
             | Self::DemandGrant(_) => Era::One,
             Self::Commit(_) | Self::Sweep { .. } => Era::Two,
             Self::Registry(_) | Self::Attestation(_) | Self::Takeover(_) => Era::Two,
+            Self::Seal(_) | Self::Prefix(_) | Self::PrefixSegments(_) => Era::Three,
         }
     }
 

@@ -239,7 +239,9 @@ impl<'a> Model<'a> {
     pub fn scan_block(&mut self) {
         let block = self.chain.get_block(self.schedule.height);
         let registry = self.schedule.registry.clone();
-        self.schedule.scan_block(block);
+        let settled_height = self.schedule.steps.last().map_or(0, |step| step.forced_height.0);
+        let roster = self.seats.rosters.get(settled_height as usize);
+        self.schedule.scan_block(block, roster.map_or(&[], |roster| &roster.operators));
         if let Some(commit) = self.find_commit(block, registry) {
             self.schedule.start_era(commit);
         }

@@ -19,6 +19,22 @@ impl Checkpoint {
     fn demand_data(&mut self, era: Era, height: BaseHeight) {
         self.is_demanded |= height < self.window_end && (era == Era::One || height > self.height);
     }
+
+    pub fn add_post(&mut self, post: &PostedSegments) -> Option<()> {
+        let (segments, start) = (&post.segments, post.first_segment_index);
+        let (prefix, log) = (&self.start.log, &self.end.log);
+        let operation_count: usize = segments.iter().map(|it| it.get_operations().len()).sum();
+        let digests: Vec<_> = segments.iter().map(Segment::compute_digest).collect();
+        let is_valid = self.is_demanded
+            && segments.len() <= MAX_POST_SEGMENTS
+            && operation_count <= MAX_POST_OPERATIONS
+            && segments.iter().all(|segment| segment.check_limits().is_ok())
+            && start >= prefix.get_leaf_count()
+            && (start > prefix.get_leaf_count() || post.proof.has_prefix(prefix))
+            && post.proof.compute_root(start, &digests, log.get_leaf_count())?
+                == log.compute_root();
+        is_valid.then(|| self.posted_segments.extend((start..).take(segments.len())))
+    }
 }
 
 impl Schedule {
@@ -83,22 +99,9 @@ impl Schedule {
         post: &PostedSegments,
     ) -> Option<()> {
         let checkpoint = self.pending.get_mut(&post.checkpoint_index)?;
-        let (segments, start) = (&post.segments, post.first_segment_index);
-        let (prefix, log) = (&checkpoint.start.log, &checkpoint.end.log);
-        let operation_count: usize = segments.iter().map(|it| it.get_operations().len()).sum();
-        let digests: Vec<_> = segments.iter().map(Segment::compute_digest).collect();
-        let is_valid = checkpoint.is_demanded
-            && segments.len() <= MAX_POST_SEGMENTS
-            && operation_count <= MAX_POST_OPERATIONS
-            && segments.iter().all(|segment| segment.check_limits().is_ok())
-            && start >= prefix.get_leaf_count()
-            && (start > prefix.get_leaf_count() || post.proof.has_prefix(prefix))
-            && post.proof.compute_root(start, &digests, log.get_leaf_count())?
-                == log.compute_root();
-        let old_count = checkpoint.posted_segments.len() as u64;
-        let missing_count = log.get_leaf_count() - prefix.get_leaf_count() - old_count;
-        is_valid.then(|| checkpoint.posted_segments.extend((start..).take(segments.len())))?;
-        let new_count = checkpoint.posted_segments.len() as u64 - old_count;
+        let missing_count = checkpoint.count_missing_segments();
+        checkpoint.add_post(post)?;
+        let new_count = missing_count - checkpoint.count_missing_segments();
         let repayment = (checkpoint.posting_budget * new_count).checked_div(missing_count)?;
         checkpoint.posting_budget -= repayment;
         self.post_repayments.insert(entry.txid, repayment);

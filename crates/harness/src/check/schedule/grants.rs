@@ -141,8 +141,9 @@ impl Schedule {
         let oldest = self.pending.values().next()?;
         let deadline = oldest.window_end.add_blocks(self.parameters.max_availability_delay);
         if oldest.is_withheld() && self.height > deadline {
-            self.pending.clear();
+            let (_, void_checkpoint) = std::mem::take(&mut self.pending).pop_first()?;
             (self.meter.charged_height, self.meter.granted_cost) = Default::default();
+            self.admit_longest_prefix(void_checkpoint);
         }
         let (&index, oldest) = self.pending.first_key_value()?;
         let is_due = self.height >= oldest.window_end || self.is_due_early(index);

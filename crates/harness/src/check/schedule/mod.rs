@@ -7,6 +7,8 @@ mod admission;
 mod attestations;
 mod demands;
 mod grants;
+mod prefixes;
+mod seals;
 mod takeover;
 mod upgrades;
 
@@ -42,6 +44,8 @@ pub(super) struct Schedule {
     covered_height: BaseHeight,
     /// The blocks that must be imported within `inclusion_timeout`.
     urgent_heights: BTreeSet<BaseHeight>,
+    /// The highest height that a seal names, or that precedes era 3.
+    pub sealed_height: BaseHeight,
     /// By checkpoint index.
     pending: BTreeMap<u64, Checkpoint>,
     checkpoint_count: u64,
@@ -90,6 +94,7 @@ impl Schedule {
             mode: Mode::Normal,
             covered_height: BaseHeight(0),
             urgent_heights: BTreeSet::new(),
+            sealed_height: BaseHeight(0),
             pending: BTreeMap::new(),
             checkpoint_count: 0,
             settled: LogEnd { next_committee, ..LogEnd::default() },
@@ -123,11 +128,12 @@ impl Schedule {
         workload
     }
 
-    /// Ends the height. `block` starts with its coinbase.
-    pub fn scan_block(&mut self, block: &[ChainTransaction]) {
+    /// Ends the height. `block` starts with its coinbase, and `operators` have a seat in the settled
+    /// ledger.
+    pub fn scan_block(&mut self, block: &[ChainTransaction], operators: &[Address]) {
         self.meter_block(block);
         for entry in block.iter().skip(1) {
-            self.read_tag(entry);
+            self.read_tag(entry, operators);
         }
     }
 
@@ -150,7 +156,7 @@ impl Schedule {
     }
 
     /// Anyone can write any tag, so an invalid one is ignored, and gives `None`.
-    fn read_tag(&mut self, entry: &ChainTransaction) -> Option<()> {
+    fn read_tag(&mut self, entry: &ChainTransaction, operators: &[Address]) -> Option<()> {
         match entry.get_tag(self.era)? {
             Tag::Checkpoint(checkpoint) => self.admit_checkpoint(checkpoint),
             Tag::Takeover(takeover) => self.admit_takeover(takeover),
@@ -163,6 +169,9 @@ impl Schedule {
             Tag::Registry(tag) => self.registry.read_tag(entry, tag),
             Tag::Attestation(attestation) => self.accept_attestation(attestation),
             Tag::PostedSegments(post) => self.accept_post(entry, post),
+            Tag::Prefix(prefix) => self.accept_prefix(prefix),
+            Tag::PrefixSegments(post) => self.accept_prefix_post(post),
+            Tag::Seal(seal) => self.accept_seal(seal, operators),
             _ => None,
         }
     }

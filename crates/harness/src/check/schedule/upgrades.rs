@@ -17,6 +17,9 @@ pub(in crate::check) struct ValidCommit {
 
 impl Schedule {
     pub fn start_era(&mut self, commit: ValidCommit) {
+        if self.era < Era::Three {
+            self.sealed_height = self.height;
+        }
         if std::mem::replace(&mut self.era, commit.terms.era_parameters.get_era()) == Era::One {
             self.registry.pin_watchers(
                 self.height,

@@ -202,24 +202,3 @@ fn slow_resumption_does_not_delay_a_posted_operation() {
         |delay: &u32| fixture.advance_to(exit_height.0 + delay).forced_height >= exit_height;
     assert_eq!((0..2 * TIMEOUT).find(is_imported), Some(TIMEOUT));
 }
-
-/// A faulty operator holds the only copy of the last block, and checkpoints it after each void.
-#[test]
-#[should_panic(expected = "the available segments have not settled")]
-fn withheld_block_keeps_no_earlier_segment_from_settling() {
-    let mut fixture = Fixture::from_era(Era::NEWEST);
-    let [available, withheld] = [1, 2].map(|byte| {
-        fixture.quorum.append_segment(Segment::Operations(vec![vec![byte]]));
-        Tag::Checkpoint(Box::new(fixture.quorum.sign_checkpoint(0)))
-    });
-    for void_count in 0..3 {
-        let height = 10 + void_count * (WINDOW + DELAY + 1);
-        fixture.observe(available.clone()).unwrap();
-        fixture.observe(withheld.clone()).unwrap();
-        fixture.advance_to(height + 1);
-        let index = list_pending_checkpoints(&fixture.store).next().unwrap().index;
-        fixture.demand(WATCHER_SEED, index).unwrap();
-        fixture.advance_to(height + WINDOW + DELAY + 1);
-    }
-    assert_eq!(fixture.progress.segment_count, 1, "the available segments have not settled");
-}

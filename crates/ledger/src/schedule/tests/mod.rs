@@ -1,13 +1,15 @@
 mod early;
 mod eras;
 mod limits;
+mod prefixes;
+mod seals;
 
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
 
 use tovana_protocol::base::{
-    BlockHash, DemandGrant, OutPoint, OutputKey, TxOut, Txid, WatcherDemand,
+    BlockHash, DemandGrant, OutPoint, OutputKey, Seal, TxOut, Txid, WatcherDemand,
 };
 use tovana_protocol::{
     Allocation, Amount, CertificateError, Digest, Era, FormatVersion, Member, MusigKey, SecretKey,
@@ -29,6 +31,7 @@ struct Fixture {
     store: Tree,
     quorum: Quorum,
     progress: Progress,
+    ledger_committee: Option<Committee>,
 }
 
 fn derive_key(seed: u8) -> SecretKey {
@@ -63,7 +66,8 @@ impl Fixture {
         let mut store = Tree::default();
         initialize(&mut store, &genesis);
         let quorum = Quorum::new(&genesis, (0..WATCHER_SEED).map(derive_key).collect());
-        let mut fixture = Self { genesis, store, quorum, progress: Progress::default() };
+        let mut fixture =
+            Self { genesis, store, quorum, progress: Progress::default(), ledger_committee: None };
         fixture.advance_to(10);
         fixture
     }
@@ -83,7 +87,7 @@ impl Fixture {
             network_id,
             parameters,
             height: self.progress.height,
-            ledger_committee: None,
+            ledger_committee: self.ledger_committee.as_ref(),
         };
         let (transaction, root) =
             (Transaction::new(Vec::new(), outputs), self.store.compute_root());
@@ -113,6 +117,15 @@ impl Fixture {
             &derive_key(seed),
             index,
             index,
+        )))
+    }
+
+    fn post_seal(&mut self, seed: u8, sealed_height: u32) -> Result<(), ScheduleError> {
+        let network_id = self.genesis.compute_network_id();
+        self.observe(Tag::Seal(Seal::sign(
+            &network_id,
+            &derive_key(seed),
+            BaseHeight(sealed_height),
         )))
     }
 

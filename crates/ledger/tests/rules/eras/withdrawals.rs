@@ -481,9 +481,8 @@ fn recipient_cannot_execute_an_expired_withdrawal_by_paying_itself() {
     }
 }
 
-/// Only the posted route checks `connector_deadline`. The log accepts any paid connector.
+/// In era 2, only the posted route checks `connector_deadline`. Its log accepts any paid connector.
 #[test]
-#[should_panic(expected = "the expired withdrawal is debited")]
 fn late_payout_lets_the_log_debit_no_expired_withdrawal() {
     let mut network = start_network(ERA, 4);
     let (withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
@@ -495,5 +494,6 @@ fn late_payout_lets_the_log_debit_no_expired_withdrawal() {
     network.mine_block(vec![payout]);
     post_exit(&mut network, ActionKind::Pay, &withdrawal, 0);
     let result = withdraw(&mut network, ActionKind::Pay, &withdrawal);
-    assert!(result.is_err(), "the expired withdrawal is debited");
+    let is_refused = matches!(result, Err(LedgerError::DeadlinePassed { .. }));
+    assert_eq!(is_refused, ERA >= Era::Three, "the log's result is {result:?}");
 }
