@@ -2,10 +2,12 @@
 
 import os
 import signal
+import time
 from typing import Any
 
 import pytest
 import tovana
+from conftest import TIMEOUT_SECONDS
 from sdk_user import AMOUNT, BALANCE, User, generate_address, pause_mining
 from tovana import Client, Row
 
@@ -176,3 +178,46 @@ def test_quote_has_the_checks_and_the_fee_of_the_call(era_2_user: User) -> None:
     wallet.withdraw_batch([withdrawal], idempotency_key="b")
     assert wallet.get_account().balance == BALANCE - total
     assert wallet.quote_batch([row, row], idempotency_key="a") == tovana.Quote(0, 0, 0, 0)
+
+
+def test_link_is_collected_or_cancelled_once(era_2_user: User) -> None:
+    client = Client(era_2_user.network_file)
+    sender, restored = (era_2_user.open_wallet(name, client) for name in ["state", "restored"])
+    relative = tovana.Wallet(client, tovana.generate_mnemonic(), era_2_user.directory / "relative")
+    first, second = (sender.create_link(AMOUNT, idempotency_key=key) for key in ["a", "b"])
+    assert restored.create_link(AMOUNT, idempotency_key="b") == second
+    assert restored.list_links() == [second, first] and first.url not in repr(first)
+
+    assert [relative.collect_link(first.url).is_repeat for _ in range(2)] == [False, True]
+    assert restored.cancel_link(second.url).link.state == "cancelled"
+    for call, link, code in [
+        (sender.cancel_link, first, "collected"),
+        (relative.collect_link, second, "cancelled"),
+    ]:
+        with pytest.raises(tovana.RefusedError) as error:
+            call(link.url)
+        assert error.value.code == code
+    with pytest.raises(tovana.InvalidArgumentError, match="mistyped"):
+        relative.collect_link(first.url[:-1])
+    assert relative.get_account().balance == AMOUNT
+    assert sender.get_account().balance == BALANCE - AMOUNT - 320 - 220
+
+
+def test_payment_request_is_paid_once(era_2_user: User) -> None:
+    client = Client(era_2_user.network_file)
+    payee = tovana.Wallet(client, tovana.generate_mnemonic(), era_2_user.directory / "payee")
+    request = payee.create_payment_request(AMOUNT, reference="rent & más")
+    assert tovana.parse_payment_request(request.uri) == request
+    assert "<svg" in tovana.render_qr_svg(request.uri)
+    assert payee.find_request_payment(request.uri) is None
+
+    payers = [era_2_user.open_wallet(name, client) for name in ["state", "other"]]
+    first, repeat = (payer.pay_payment_request(request.uri) for payer in payers)
+    assert first == repeat and payee.get_account().balance == AMOUNT
+    # The nodes that agree on the history may lag behind the receipt.
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while (payment := payee.find_request_payment(request.uri)) is None:
+        assert time.monotonic() < deadline
+    assert payment == tovana.RequestPayment(payers[0].address, AMOUNT, first.operation_id)
+    with pytest.raises(tovana.InvalidArgumentError, match="send_payment"):
+        payers[0].pay_payment_request(payee.address, 1)

@@ -14,6 +14,14 @@ from .errors import (
     UnavailableError,
     UnfinishedError,
 )
+from .links import (
+    Link,
+    LinkTransfer,
+    PaymentRequest,
+    RequestPayment,
+    parse_payment_request,
+    render_qr_svg,
+)
 from .results import Deposit, Operation, Payout, Quote, Row, RowStatus, Transfer, WithdrawalError
 from .wallet import Wallet
 
@@ -24,12 +32,16 @@ __all__ = [
     "IdempotencyKeyReusedError",
     "InsufficientBalanceError",
     "InvalidArgumentError",
+    "Link",
+    "LinkTransfer",
     "Operation",
     "Payment",
+    "PaymentRequest",
     "PaymentStream",
     "Payout",
     "Quote",
     "RefusedError",
+    "RequestPayment",
     "RequiresEra2Error",
     "Row",
     "RowStatus",
@@ -44,4 +56,6 @@ __all__ = [
     "Wallet",
     "WithdrawalError",
     "generate_mnemonic",
+    "parse_payment_request",
+    "render_qr_svg",
 ]

@@ -60,6 +60,7 @@ class IdempotencyKeyReusedError(RefusedError):
 
 _ERROR_CLASSES: dict[str, type[TovanaError]] = {
     "cancelled": RefusedError,
+    "collected": RefusedError,
     "duplicate_payment": RefusedError,
     "executed_on_base": TovanaError,
     "fee_exceeds_amount": RefusedError,

@@ -99,12 +99,12 @@ def parse_quote(text: str) -> Quote:
 
 def parse_operation(text: str) -> Operation:
     fields = json.loads(text)
-    rows = [RowStatus(**row | {"error": _parse_error(row)}) for row in fields["rows"]]
+    rows = [RowStatus(**row | {"error": parse_error(row)}) for row in fields["rows"]]
     key, kind, state = fields["idempotency_key"], fields["kind"], fields["state"]
-    return Operation(key, kind, state, rows, _parse_error(fields))
+    return Operation(key, kind, state, rows, parse_error(fields))
 
 
-def _parse_error(fields: Json) -> TovanaError | None:
+def parse_error(fields: Json) -> TovanaError | None:
     """A refusal of an open row revokes no signature, so it is no `RefusedError`."""
     if fields["error"] is None:
         return None

@@ -19,6 +19,14 @@ from ._arguments import (
     convert_path,
 )
 from .client import Account, Client, Json
+from .links import (
+    Link,
+    LinkTransfer,
+    PaymentRequest,
+    RequestPayment,
+    parse_link,
+    parse_link_transfer,
+)
 from .results import (
     Deposit,
     Operation,
@@ -175,6 +183,56 @@ class Wallet:
         """Makes every check of `withdraw_batch`, and stores and sends nothing."""
         request = _Request("withdrawal", _convert_rows(rows), idempotency_key, fee)
         return parse_quote(self._native.quote_request(request))
+
+    def create_payment_request(
+        self, amount: int | None = None, *, reference: str = ""
+    ) -> PaymentRequest:
+        """Returns a `tovana:` URI that an account pays once. It stores and sends nothing."""
+        if amount is not None:
+            check_integer("amount", amount, 1)
+        check_text("reference", reference)
+        return PaymentRequest(**json.loads(self._native.create_payment_request(amount, reference)))
+
+    def pay_payment_request(self, uri: str, amount: int | None = None) -> Transfer:
+        """Pays `uri` once, on any host. `amount` is required if the request has none."""
+        check_text("uri", uri)
+        if amount is not None:
+            check_integer("amount", amount, 1)
+        return get_transfers(parse_operation(self._native.pay_payment_request(uri, amount)))[0]
+
+    def find_request_payment(self, uri: str) -> RequestPayment | None:
+        """Returns the newest transfer that pays the request in full, with a verified receipt."""
+        check_text("uri", uri)
+        fields = json.loads(self._client._native.find_request_payment(uri))
+        return None if fields is None else RequestPayment(**fields)
+
+    def create_link(self, amount: int, *, idempotency_key: str) -> Link:
+        """Funds a link whose holder can collect `amount`. A repeat returns the same link."""
+        check_integer("amount", amount, 1)
+        check_text("idempotency_key", idempotency_key)
+        report, url = self._native.create_link(amount, idempotency_key)
+        get_transfers(parse_operation(report))
+        assert url is not None
+        return self.read_link(url)
+
+    def read_link(self, url: str) -> Link:
+        """Reads the state of anyone's link, and sends nothing."""
+        check_text("url", url)
+        return parse_link(json.loads(self._native.read_link(url)))
+
+    def collect_link(self, url: str) -> LinkTransfer:
+        """Moves the link's amount to this account. It is safe to repeat."""
+        check_text("url", url)
+        return parse_link_transfer(self._native.collect_link(url))
+
+    def cancel_link(self, url: str) -> LinkTransfer:
+        """Takes back a link of this account, unless it is collected first. It is safe to repeat."""
+        check_text("url", url)
+        return parse_link_transfer(self._native.cancel_link(url))
+
+    def list_links(self) -> list[Link]:
+        """Lists the links of all hosts, newest first. It reads the account's whole history."""
+        return [parse_link(fields) for fields in json.loads(self._native.list_links())]
 
     def list_unfinished_keys(self) -> list[str]:
         """Lists the keys of the stored operations that may still move money, oldest first."""

@@ -9,15 +9,15 @@ use std::time::Duration;
 use futures::StreamExt as _;
 use futures::stream::BoxStream;
 use pyo3::prelude::*;
-use serde_json::{json, to_string};
+use serde_json::to_string;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use tovana_client::api::StatementEntry;
 use tovana_client::{self as sdk, AccountRead, Network, Payment, StatementCsv, StatementFilter};
-use tovana_keys::format_base_address;
+use tovana_wallet::PaymentRequest;
+use tovana_wallet::json::{describe_entry, describe_payment, format_causes};
 
-use crate::error::{Error, Result, format_causes};
+use crate::error::{Error, Result};
 use crate::runtime::run_task;
 
 const REGISTRY_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -113,6 +113,11 @@ impl Client {
         run_task(py, async || Ok(self.sdk.quote_withdrawal_fee(withdrawal_count).await?.0))
     }
 
+    fn find_request_payment(&self, py: Python, uri: &str) -> Result<String> {
+        let request: PaymentRequest = uri.parse()?;
+        run_task(py, async || Ok(to_string(&request.find_payment(&self.sdk).await?)?))
+    }
+
     fn stream_payments(&self, recipient: &str, after: u64) -> Result<PaymentStream> {
         let payments = self.sdk.stream_payments(parse_argument("recipient", recipient)?, after);
         Ok(PaymentStream { payments: payments.fuse().boxed().into(), _client: self.clone() })
@@ -139,20 +144,10 @@ impl Client {
 impl PaymentStream {
     fn receive_payment(&self, py: Python, timeout_seconds: Option<f64>) -> Result<String> {
         let duration = timeout_seconds.map_or(Ok(Duration::MAX), parse_timeout)?;
-        let describe_payment = |Payment { position, sender, amount, reference, receipt }| {
-            json!({
-                "position": position,
-                "sender": sender,
-                "amount": amount,
-                "reference": reference,
-                "operation_id": receipt.operation.compute_id(),
-                "receipt": receipt,
-            })
-        };
         run_task(py, async || {
             let payment = timeout(duration, async { self.payments.lock().await.next().await });
             match payment.await {
-                Ok(Some(payment)) => Ok(to_string(&describe_payment(payment?))?),
+                Ok(Some(payment)) => Ok(to_string(&describe_payment(&payment?))?),
                 Ok(None) => {
                     Err(Error::new("stream_ended", "an earlier error has ended the stream"))
                 }
@@ -173,14 +168,9 @@ impl Statement {
     }
 
     fn read_page(&self, py: Python) -> Result<String> {
-        let describe_entry = |entry: StatementEntry| {
-            let mut value = json!(entry);
-            value["cause"]["destination"] = json!(entry.cause.destination.map(format_base_address));
-            value
-        };
         run_task(py, async || {
             let page = self.sdk.lock().await.read_page().await?;
-            Ok(to_string(&page.map(|it| Vec::from_iter(it.into_iter().map(describe_entry))))?)
+            Ok(to_string(&page.map(|it| Vec::from_iter(it.iter().map(describe_entry))))?)
         })
     }
 

@@ -3,8 +3,8 @@
 use std::fmt::Display;
 
 use pyo3::prelude::*;
-use serde::{Deserialize, Serialize};
 use tovana_client::ClientError;
+pub use tovana_wallet::json::ErrorFields;
 use tovana_wallet::{Error as EngineError, StoreError};
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -19,13 +19,6 @@ pub enum Error {
     Python(PyErr),
 }
 
-/// `code` selects the exception class.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ErrorFields {
-    pub code: String,
-    pub message: String,
-}
-
 impl Error {
     pub fn new(code: &str, message: impl Display) -> Self {
         Self::Sdk(ErrorFields { code: code.to_owned(), message: message.to_string() })
@@ -37,48 +30,6 @@ impl Error {
 
     pub fn from_file(path: &std::path::Path, reason: impl Display) -> Self {
         Self::new("storage", format_args!("{}: {reason}", path.display()))
-    }
-}
-
-pub fn format_causes(error: &dyn std::error::Error) -> String {
-    let causes = std::iter::successors(Some(error), |cause| cause.source());
-    Vec::from_iter(causes.map(ToString::to_string)).join(": ")
-}
-
-impl From<&ClientError> for ErrorFields {
-    fn from(error: &ClientError) -> Self {
-        let code = match error {
-            ClientError::RequiresEra2(_) => "requires_era_2",
-            ClientError::InvalidLength { .. }
-            | ClientError::Recipient(_)
-            | ClientError::Destination(_)
-            | ClientError::KeySpelling(_)
-            | ClientError::DecomposedKey(_) => "invalid_argument",
-            ClientError::InconsistentStatement { .. } => "inconsistent_statement",
-            ClientError::FeeExceedsAmount { .. } => "fee_exceeds_amount",
-            ClientError::Unproved { .. } => "unproved",
-            ClientError::UnknownAction { .. } => "unavailable",
-            _ if error.is_transient() && error.get_code().is_none() => "unavailable",
-            _ => &error.get_code().map_or("internal".to_owned(), |code| code.to_string()),
-        };
-        Self { code: code.to_owned(), message: format_causes(error) }
-    }
-}
-
-impl From<&EngineError> for ErrorFields {
-    fn from(error: &EngineError) -> Self {
-        let code = match error {
-            EngineError::Client(error) => return error.into(),
-            EngineError::Store(_) => "storage",
-            EngineError::InvalidRequest(_) => "invalid_argument",
-            EngineError::NonceHeld { .. } => "unfinished",
-            EngineError::Unexecuted => "unexecuted",
-            EngineError::Pending => "pending",
-            EngineError::Unlisted => "unlisted",
-            EngineError::Expired { .. } | EngineError::ConnectorUsed => "expired",
-            _ => &error.get_code().map_or("internal".to_owned(), |code| code.to_string()),
-        };
-        Self { code: code.to_owned(), message: error.to_string() }
     }
 }
 

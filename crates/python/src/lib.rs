@@ -6,7 +6,6 @@
 mod client;
 mod error;
 mod import;
-mod report;
 mod runtime;
 mod wallet;
 
@@ -15,5 +14,5 @@ mod native {
     #[pymodule_export]
     use crate::client::{Client, PaymentStream, Statement};
     #[pymodule_export]
-    use crate::wallet::{Wallet, generate_mnemonic};
+    use crate::wallet::{Wallet, generate_mnemonic, parse_payment_request, render_qr_svg};
 }

@@ -9,14 +9,17 @@ use tovana_keys::{
     Keys, format_base_address, format_mnemonic, parse_base_address, parse_mnemonic, parse_recipient,
 };
 use tovana_protocol::Amount;
+use tovana_wallet::json::{
+    describe_event, describe_link_report, describe_link_status, describe_report, describe_request,
+};
 use tovana_wallet::{
-    Engine, Kind, Payee, Request, ResumeOptions, SqliteEngine, SqliteStore, Store as _, Terms,
+    Engine, Kind, LinkRequest, Payee, PaymentRequest, Request, ResumeOptions, SqliteEngine,
+    SqliteStore, Store as _, Terms,
 };
 
 use crate::client::Client;
 use crate::error::{Error, Result};
 use crate::import::import_released_store;
-use crate::report::{describe_event, describe_report};
 use crate::runtime::{run_task, run_task_with_progress};
 
 #[pyclass(frozen, module = "tovana._native")]
@@ -42,6 +45,16 @@ struct RequestFields {
 #[pyfunction]
 pub fn generate_mnemonic() -> String {
     format_mnemonic(&rand::random())
+}
+
+#[pyfunction]
+pub fn parse_payment_request(uri: &str) -> Result<String> {
+    Ok(describe_request(&uri.parse()?).to_string())
+}
+
+#[pyfunction]
+pub fn render_qr_svg(text: &str) -> Result<String> {
+    Ok(tovana_wallet::render_qr_svg(text)?)
 }
 
 #[pymethods]
@@ -94,7 +107,8 @@ impl Wallet {
     ) -> Result<String> {
         run_task_with_progress(py, on_progress.as_ref(), async |progress| {
             let on_event = |event| progress.send_event(describe_event(event));
-            describe_report(self.engine.pay(self.parse_request(request)?, &on_event).await?)
+            Ok(describe_report(&self.engine.pay(self.parse_request(request)?, &on_event).await?)
+                .to_string())
         })
     }
 
@@ -111,16 +125,78 @@ impl Wallet {
                 record.is_some_and(|it| matches!(it.get_kind(), Kind::Withdrawal | Kind::Exit));
             let options = ResumeOptions { renews, ..ResumeOptions::default() };
             let on_event = |event| progress.send_event(describe_event(event));
-            describe_report(self.engine.resume(key, options, &on_event).await?)
+            Ok(describe_report(&self.engine.resume(key, options, &on_event).await?).to_string())
         })
     }
 
     fn cancel_operation(&self, py: Python, key: &str) -> Result<String> {
-        run_task(py, async || describe_report(self.engine.cancel(key, &|_| {}).await?))
+        run_task(py, async || {
+            Ok(describe_report(&self.engine.cancel(key, &|_| {}).await?).to_string())
+        })
     }
 
     fn lookup_operation(&self, py: Python, key: &str) -> Result<String> {
-        run_task(py, async || describe_report(self.engine.lookup(key).await?))
+        run_task(py, async || Ok(describe_report(&self.engine.lookup(key).await?).to_string()))
+    }
+
+    fn create_payment_request(&self, amount: Option<u64>, reference: String) -> Result<String> {
+        let (network_id, address) =
+            (self.sdk.get_client().get_network_id(), self.sdk.get_address());
+        let request = PaymentRequest::generate(network_id, address, amount.map(Amount), reference)?;
+        Ok(describe_request(&request).to_string())
+    }
+
+    fn pay_payment_request(&self, py: Python, uri: &str, amount: Option<u64>) -> Result<String> {
+        let network_id = self.sdk.get_client().get_network_id();
+        let request =
+            uri.parse::<PaymentRequest>()?.build_request(network_id, amount.map(Amount))?;
+        if request.key.is_none() {
+            return Err(Error::from_argument("uri", "it has no id, so pay it with send_payment"));
+        }
+        run_task(py, async || {
+            Ok(describe_report(&self.engine.pay(request, &|_| {}).await?).to_string())
+        })
+    }
+
+    /// Returns the funding's report, and the link once that is paid.
+    fn create_link(
+        &self,
+        py: Python,
+        amount: u64,
+        key: String,
+    ) -> Result<(String, Option<String>)> {
+        let request = LinkRequest { amount: Amount(amount), key: Some(key), allows_equal: false };
+        run_task(py, async || {
+            let report =
+                self.engine.execute(self.engine.prepare_link(request).await?, &|_| {}).await?;
+            let link = self.engine.get_link(&report.record).map(|link| link.to_string());
+            Ok((describe_report(&report).to_string(), link))
+        })
+    }
+
+    fn read_link(&self, py: Python, url: &str) -> Result<String> {
+        run_task(py, async || {
+            Ok(describe_link_status(&self.engine.read_link(&url.parse()?).await?).to_string())
+        })
+    }
+
+    fn collect_link(&self, py: Python, url: &str) -> Result<String> {
+        run_task(py, async || {
+            Ok(describe_link_report(&self.engine.collect_link(&url.parse()?).await?).to_string())
+        })
+    }
+
+    fn cancel_link(&self, py: Python, url: &str) -> Result<String> {
+        run_task(py, async || {
+            Ok(describe_link_report(&self.engine.cancel_link(&url.parse()?).await?).to_string())
+        })
+    }
+
+    fn list_links(&self, py: Python) -> Result<String> {
+        run_task(py, async || {
+            let statuses = self.engine.list_links().await?;
+            Ok(to_string(&Vec::from_iter(statuses.iter().map(describe_link_status)))?)
+        })
     }
 
     fn list_unfinished_keys(&self, py: Python) -> Result<Vec<String>> {

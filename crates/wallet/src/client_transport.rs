@@ -7,7 +7,7 @@ use tovana_client::api::{CURSORS_PER_SEGMENT, ErrorCode, StatementEntry};
 use tovana_client::{
     Client, ClientError, IdempotencyKey, Posting, SentAction, StatementFilter, Wallet,
 };
-use tovana_keys::{ToBitcoin as _, ToProtocol as _};
+use tovana_keys::{Keys, ToBitcoin as _, ToProtocol as _};
 use tovana_platform::time::{Instant, get_unix_time_ms, sleep};
 use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::{
@@ -162,6 +162,11 @@ impl Transport for ClientTransport {
         let wallet =
             Wallet::clone(&self.wallet).with_client(self.get_client().restrict_to_watchers()?);
         Ok(Self { wallet: wallet.into(), is_restricted: true, ..self.clone() })
+    }
+
+    fn switch_account(&self, keys: &Keys) -> Self {
+        let wallet = Wallet::new(self.get_client().clone(), keys.clone());
+        Self { wallet: wallet.into(), address: keys.get_address(), ..self.clone() }
     }
 
     fn get_coin_wallet(&self) -> Option<&Wallet> {

@@ -188,7 +188,7 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         }
     }
 
-    fn start_call<'a>(
+    pub(crate) fn start_call<'a>(
         &'a self,
         is_forced: bool,
         on_event: OnEvent<'a>,

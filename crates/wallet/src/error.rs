@@ -2,7 +2,7 @@
 
 use tovana_client::ClientError;
 use tovana_client::api::ErrorCode;
-use tovana_protocol::BaseHeight;
+use tovana_protocol::{Amount, BaseHeight};
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("cannot use the wallet's store: {0}")]
@@ -57,6 +57,8 @@ pub enum Error {
          idempotency key, or cancel it"
     )]
     ConnectorUsed,
+    #[error("the link does not hold its amount of {amount}; ask its sender for the link again")]
+    LinkUnfunded { amount: Amount },
     #[error("{0}")]
     UncertainBalance(String),
 }
@@ -70,6 +72,7 @@ impl Error {
             Self::InvalidRequest(_) | Self::KeyRequired => ErrorCode::MalformedRequest,
             Self::Unreported { .. } | Self::PossibleRepeat { .. } => ErrorCode::DuplicatePayment,
             Self::KeyReused { .. } => ErrorCode::IdempotencyKeyReused,
+            Self::LinkUnfunded { .. } => ErrorCode::InsufficientBalance,
             Self::UnknownId(_) => ErrorCode::NotFound,
             Self::Unexecuted
             | Self::Unlisted

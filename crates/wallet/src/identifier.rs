@@ -5,6 +5,7 @@ use tovana_protocol::Salt;
 pub(crate) const WITHDRAWAL_PREFIX: &str = "withdrawal-";
 pub(crate) const DEPOSIT_PREFIX: &str = "deposit-";
 pub(crate) const BASE_PAYMENT_PREFIX: &str = "base-";
+pub(crate) const LINK_PREFIX: &str = "link-";
 /// A withdrawal of era 1, which has no key.
 pub(crate) const UNKEYED_PREFIX: &str = "unkeyed-";
 const TRANSFER_PREFIX: &str = "transfer-";
@@ -34,7 +35,9 @@ fn has_generated_form(id: &str, prefix: &str) -> bool {
 
 /// Whether the wallet has chosen `id`, so that the user may never have seen it.
 pub(crate) fn is_generated_id(id: &str) -> bool {
-    is_local_id(id) || parse_transfer_id(id).is_some() || has_generated_form(id, WITHDRAWAL_PREFIX)
+    is_local_id(id)
+        || parse_transfer_id(id).is_some()
+        || [WITHDRAWAL_PREFIX, LINK_PREFIX].iter().any(|prefix| has_generated_form(id, prefix))
 }
 
 fn parse_salt(text: &str) -> Option<Salt> {

@@ -137,7 +137,15 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             (record, origin) =
                 (stored.clone().apply_request(&record), Origin::Store(stored.into()));
         } else if request.key.is_none() && !request.allows_equal {
-            self.check_unreported(&request, &record).await?;
+            let get_class = |it: &Record| {
+                if it.get_kind() == Kind::Exit { Kind::Withdrawal } else { it.get_kind() }
+            };
+            let is_equal = |other: &Record| {
+                get_class(other) == get_class(&record)
+                    && (other.rows.iter().map(|row| &row.terms).eq(&request.rows)
+                        || other.clone().match_rows(&record).is_ok())
+            };
+            self.check_unreported(is_equal).await?;
         }
         let (quote, account) = match (request.kind, &origin) {
             _ if record.is_finished() || record.is_cancelling => Default::default(),
@@ -252,15 +260,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
     /// A request without a key may be the user's retry of a command that never reported. One whose
     /// creator still runs is another payment.
-    async fn check_unreported(&self, request: &Request, record: &Record) -> Result<(), Error> {
-        let get_class = |it: &Record| {
-            if it.get_kind() == Kind::Exit { Kind::Withdrawal } else { it.get_kind() }
-        };
+    pub(crate) async fn check_unreported(
+        &self,
+        is_equal: impl Fn(&Record) -> bool,
+    ) -> Result<(), Error> {
         for other in self.engine.store.list_unfinished().await? {
             let id = other.id.clone();
-            if get_class(&other) == get_class(record)
-                && (other.rows.iter().map(|row| &row.terms).eq(&request.rows)
-                    || other.match_rows(record).is_ok())
+            if is_equal(&other)
                 && !self.is_lock_held(&format_origin_lock(&id)).await?
                 && self.engine.store.load_record(&id).await?.is_some_and(|it| it.needs_resume())
             {

@@ -140,6 +140,8 @@ pub enum Failure {
          have made for it; send it again only if that is another payment"
     )]
     PossibleRepeat { nonce: u64 },
+    #[error("the link has already been collected")]
+    LinkCollected,
     /// The base ledger can never confirm the transaction.
     #[error("{message}")]
     Rejected { code: ErrorCode, message: String },
@@ -150,7 +152,7 @@ impl Failure {
         match self {
             Self::Cancelled | Self::Refunded => ErrorCode::InvalidOperation,
             Self::KeyReused { .. } => ErrorCode::IdempotencyKeyReused,
-            Self::Superseded => ErrorCode::NonceUsed,
+            Self::Superseded | Self::LinkCollected => ErrorCode::NonceUsed,
             Self::PossibleRepeat { .. } => ErrorCode::DuplicatePayment,
             Self::Rejected { code, .. } => *code,
         }

@@ -78,12 +78,12 @@ impl Terms {
     pub fn new(payee: Payee, amount: Amount) -> Self {
         Self { payee, amount, reference: String::new() }
     }
+}
 
-    pub(crate) fn check_reference(&self) -> Result<(), ClientError> {
-        let (byte_count, max_count) = (self.reference.len(), MAX_REFERENCE_BYTES);
-        let error = ClientError::InvalidLength { field: "the reference", byte_count, max_count };
-        (byte_count <= max_count).then_some(()).ok_or(error)
-    }
+pub(crate) fn check_reference(reference: &str) -> Result<(), ClientError> {
+    let (byte_count, max_count) = (reference.len(), MAX_REFERENCE_BYTES);
+    let error = ClientError::InvalidLength { field: "the reference", byte_count, max_count };
+    (byte_count <= max_count).then_some(()).ok_or(error)
 }
 
 impl Request {
@@ -123,7 +123,7 @@ impl Request {
             if terms.amount == Amount::ZERO && !self.is_whole_balance {
                 return Err(ClientError::InvalidAmount(terms.amount).into());
             }
-            terms.check_reference()?;
+            check_reference(&terms.reference)?;
             check_payee(kind, &terms.payee, account)?;
         }
         Ok(())

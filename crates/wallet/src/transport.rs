@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tovana_client::api::{PaymentRecord, WithdrawalState};
 use tovana_client::{ClientError, IdempotencyKey, Wallet};
+use tovana_keys::Keys;
 use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::{
     Address, Amount, BaseHeight, Connector, Genesis, NetworkId, OperationId, Receipt, SignedAction,
@@ -94,6 +95,10 @@ pub trait Transport: Clone {
 
     /// Returns a transport that believes no operator.
     fn restrict_to_watchers(&self) -> Result<Self, ClientError>;
+
+    /// Returns a transport to the same nodes for the account of `keys`, such as a payment link's.
+    #[must_use]
+    fn switch_account(&self, keys: &Keys) -> Self;
 
     /// Returns the holder of the account's base coins, which deposits and base payments need.
     fn get_coin_wallet(&self) -> Option<&Wallet>;

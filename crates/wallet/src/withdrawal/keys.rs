@@ -12,6 +12,7 @@ use tovana_protocol::{
 };
 
 use crate::call::Call;
+use crate::request::check_reference;
 use crate::{Payee, Row, Signer, Store, Terms, Transport};
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
@@ -51,7 +52,7 @@ fn derive_rows(
     let owner = derive_owner(key, parts.iter().map(|(terms, _)| terms));
     let build_row = |(terms, part_key): (Terms, IdempotencyKey)| {
         let identity = Some(PaymentIdentity::Locked { key: part_key.0, lock: key.0, owner });
-        terms.check_reference().map(|()| Row { identity, ..Row::new(terms) })
+        check_reference(&terms.reference).map(|()| Row { identity, ..Row::new(terms) })
     };
     parts.into_iter().map(build_row).collect()
 }

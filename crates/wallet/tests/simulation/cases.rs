@@ -3,103 +3,19 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tovana_client::ClientError;
 use tovana_protocol::{Amount, BaseHeight, Era, Salt};
 use tovana_wallet::legacy::{TransferEntry, import_transfers};
 use tovana_wallet::{
-    Error, Event, Failure, Kind, MemoryStore, Outcome, Payee, Record, Report, Request,
-    ResumeOptions, State, Store as _, Terms,
+    Error, Event, Failure, Kind, MemoryStore, Outcome, Payee, Record, Request, ResumeOptions,
+    State, Store as _, Terms,
 };
 
-use crate::process::{BLOCK_INTERVAL, Process, TestEngine};
-use crate::run_in_world;
+use crate::fixture::{BALANCE, Fixture, assert_paid, build_request};
+use crate::process::{BLOCK_INTERVAL, Process};
 use crate::users::{Command, Session, User, build_terms};
-use crate::world::{Mode, SharedWorld, World};
-
-const BALANCE: u64 = 1_000_000;
-
-struct Fixture {
-    world: SharedWorld,
-    store: MemoryStore,
-}
-
-impl Fixture {
-    fn run(era: Era, test: impl AsyncFnOnce(&Self)) {
-        let fixture = Self { world: World::start(0, era, BALANCE), store: MemoryStore::default() };
-        run_in_world(&fixture.world, test(&fixture));
-    }
-
-    fn start_engine(&self, store: &MemoryStore) -> TestEngine {
-        Process::start(&self.world, store, usize::MAX)
-    }
-
-    async fn pay(&self, request: Request) -> Result<Report, Error> {
-        self.start_engine(&self.store).pay(request, &|_| {}).await
-    }
-
-    async fn pay_elsewhere(&self, request: Request) -> Result<Report, Error> {
-        self.start_engine(&MemoryStore::default()).pay(request, &|_| {}).await
-    }
-
-    async fn resume(&self, store: &MemoryStore, id: &str) -> Report {
-        self.start_engine(store).resume(id, ResumeOptions::default(), &|_| {}).await.unwrap()
-    }
-
-    async fn cancel(&self, store: &MemoryStore, id: &str) -> Outcome {
-        self.start_engine(store).cancel(id, &|_| {}).await.unwrap().outcome
-    }
-
-    /// Starts `request` while no operator is up, and kills it once a node holds its signature.
-    async fn interrupt(&self, request: Request) -> String {
-        let (engine, id) = (self.start_engine(&self.store), Mutex::new(String::new()));
-        let seen_count = self.world.lock().seen_actions.len();
-        self.world.lock().mode = Mode::Outage { since: BaseHeight(u32::MAX) };
-        let save_id = |event| {
-            if let Event::Stored { id: stored } = event {
-                *id.lock() = stored;
-            }
-        };
-        let wait_for_signature = async {
-            while self.world.lock().seen_actions.len() == seen_count {
-                sleep(Duration::from_millis(1)).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            result = engine.pay(request, &save_id) => panic!("it ended with {result:?}"),
-            () = wait_for_signature => {}
-        }
-        self.world.lock().mode = Mode::Normal;
-        id.into_inner()
-    }
-
-    /// Executes the first signature that a node holds.
-    fn log_first_action(&self) {
-        let world = &mut *self.world.lock();
-        world.log_action(&world.seen_actions[0].clone()).unwrap();
-    }
-
-    fn count_executions(&self, terms: &Terms) -> usize {
-        self.world.lock().count_executions(terms)
-    }
-
-    fn get_balance(&self) -> u64 {
-        self.world.lock().get_account().balance.0
-    }
-}
-
-fn build_request(kind: Kind, key: Option<&str>, row_count: u32) -> Request {
-    let rows = (0..row_count).map(|index| build_terms(kind, index, 5_000)).collect();
-    Request { key: key.map(str::to_owned), ..Request::new(kind, rows) }
-}
-
-#[track_caller]
-fn assert_paid(report: &Report, paid_count: usize) {
-    assert!(matches!(report.outcome, Outcome::Paid), "{:?}", report.outcome);
-    assert_eq!(report.paid_count, paid_count);
-}
+use crate::world::Mode;
 
 #[test]
 fn each_command_pays_once_if_it_is_killed_at_any_write_or_request() {

@@ -4,6 +4,8 @@
 //! prints each command's result.
 
 mod cases;
+mod fixture;
+mod links;
 mod process;
 mod schedule;
 mod users;

@@ -38,6 +38,7 @@ pub struct Process {
     genesis: Arc<Genesis>,
     network_id: NetworkId,
     start: Instant,
+    address: Address,
     is_restricted: bool,
     life: Arc<(Mutex<Life>, Notify)>,
 }
@@ -57,7 +58,16 @@ impl Process {
         };
         let life = Arc::new((Life { remaining_steps, min_state_index: 0 }.into(), Notify::new()));
         let (world, store, start) = (world.clone(), store.clone(), Instant::now());
-        let process = Self { world, store, genesis, network_id, start, is_restricted: false, life };
+        let process = Self {
+            world,
+            store,
+            genesis,
+            network_id,
+            start,
+            address: keys.get_address(),
+            is_restricted: false,
+            life,
+        };
         Engine::new(process.clone(), process, keys)
     }
 
@@ -124,7 +134,7 @@ impl Process {
             index = index.max(life.min_state_index);
             life.min_state_index = index;
         }
-        Ok((world.states[index].clone(), world.get_address(), is_proved))
+        Ok((world.states[index].clone(), self.address, is_proved))
     }
 
     /// Returns the answer for `signed`, or `None` if it gets none within the timeout.
@@ -167,13 +177,14 @@ impl Process {
     }
 }
 
+fn build_executed(signed: SignedAction) -> ExecutedAction {
+    ExecutedAction { id: Operation::from(signed.clone()).compute_id(), signed, receipt: None }
+}
+
 fn find_nonce_use(world: &World, nonce: u64) -> Result<Option<ExecutedAction>, ClientError> {
     let is_used = nonce < world.get_account().nonce || world.withdrawals.contains_key(&nonce);
     match world.nonce_uses.get(&nonce).cloned().flatten() {
-        Some(signed) => {
-            let id = Operation::from(signed.clone()).compute_id();
-            Ok(Some(ExecutedAction { signed, id, receipt: None }))
-        }
+        Some(signed) => Ok(Some(build_executed(signed))),
         None if is_used && !world.has_forced_imports() => Ok(None),
         None => Err(ClientError::UnknownAction { nonce }),
     }
@@ -257,6 +268,10 @@ impl Transport for Process {
         Ok(Self { is_restricted: true, ..self.clone() })
     }
 
+    fn switch_account(&self, keys: &Keys) -> Self {
+        Self { address: keys.get_address(), ..self.clone() }
+    }
+
     fn get_coin_wallet(&self) -> Option<&Wallet> {
         None
     }
@@ -287,7 +302,12 @@ impl Transport for Process {
     }
 
     async fn read_nonce(&self, nonce: u64) -> Result<Option<ExecutedAction>, ClientError> {
-        find_nonce_use(&*self.send_request().await?, nonce)
+        let world = self.send_request().await?;
+        if self.address == world.get_address() {
+            return find_nonce_use(&world, nonce);
+        }
+        let signed = world.link_actions.get(&(self.address, nonce)).cloned();
+        signed.map(build_executed).map(Some).ok_or(ClientError::UnknownAction { nonce })
     }
 
     async fn list_actions(&self, nonce: u64) -> Result<Vec<Option<ExecutedAction>>, ClientError> {

@@ -49,6 +49,8 @@ pub struct World {
     pub states: Vec<Tree>,
     /// The wallet's actions by nonce. `None` is an exit or a skipped action.
     pub nonce_uses: BTreeMap<u64, Option<SignedAction>>,
+    /// The logged actions of payment links, by account and nonce.
+    pub link_actions: HashMap<(Address, u64), SignedAction>,
     /// Every action that a node has received.
     pub seen_actions: Vec<SignedAction>,
     /// The debited withdrawals by nonce.
@@ -75,6 +77,7 @@ impl World {
             mode: Mode::Normal,
             fault_rate: 0.0,
             nonce_uses: BTreeMap::new(),
+            link_actions: HashMap::new(),
             seen_actions: Vec::new(),
             withdrawals: BTreeMap::new(),
             connectors: HashMap::new(),
@@ -136,11 +139,17 @@ impl World {
 
     /// Executes `signed` in the log, unless it is there already.
     pub fn log_action(&mut self, signed: &SignedAction) -> Result<(), LedgerError> {
-        if self.nonce_uses.get(&signed.nonce).is_some_and(|it| it.as_ref() == Some(signed)) {
+        if self.nonce_uses.get(&signed.nonce).is_some_and(|it| it.as_ref() == Some(signed))
+            || self.link_actions.get(&(signed.sender, signed.nonce)) == Some(signed)
+        {
             return Ok(());
         }
         self.network.execute_operation(&signed.clone().into())?;
-        self.nonce_uses.insert(signed.nonce, Some(signed.clone()));
+        if signed.sender == self.get_address() {
+            self.nonce_uses.insert(signed.nonce, Some(signed.clone()));
+        } else {
+            self.link_actions.insert((signed.sender, signed.nonce), signed.clone());
+        }
         self.record_changes();
         Ok(())
     }

@@ -31,6 +31,10 @@ impl PaymentError {
             "{payment} is unfinished, and may still be paid: {cause}. Do not pay it in another way \
              before `tovana wallet resume {argument}` or `tovana wallet cancel {argument}` has ended it"
         );
+        Self::with_open_state(id, cause, message)
+    }
+
+    pub fn with_open_state(id: &str, cause: &Error, message: String) -> Self {
         // A program must not read this as a request that the network never received.
         let code = match cause.get_code() {
             Some(ErrorCode::Unavailable) => Some(ErrorCode::Timeout),

@@ -109,6 +109,17 @@ pub async fn print_cancellation(
             };
             session.console.print_result(&value, text)
         }
+        _ if let Some(link) = engine.get_link(record) => Err(PaymentError {
+            payment_id: record.id.clone(),
+            state: PaymentState::Paid,
+            code: Some(ErrorCode::DuplicatePayment),
+            message: format!(
+                "the link of {} is funded; `tovana wallet link list` shows it, and `tovana wallet link \
+                 cancel` takes it back",
+                link.get_amount()
+            ),
+        }
+        .into()),
         _ => Err(PaymentError {
             payment_id: record.id.clone(),
             state: PaymentState::Paid,

@@ -11,14 +11,17 @@ mod hints;
 mod history;
 mod import;
 pub mod key_file;
+mod link;
 mod lookup;
 mod new_watchers;
 mod options;
 mod payment;
 mod progress;
+mod qr_code;
 mod receipts;
 mod registry;
 mod report;
+mod request;
 mod resume;
 mod send;
 mod session;
@@ -92,8 +95,14 @@ enum Command {
     Faucet(deposit::FaucetArguments),
     /// Move base coins to the side balance.
     Deposit(deposit::DepositArguments),
-    /// Pay an address, or every row of a payroll CSV.
+    /// Pay an address, a payment request, or every row of a payroll CSV.
     Send(send::Arguments),
+    /// Ask for a payment with a `tovana:` URI or a QR code.
+    #[command(subcommand)]
+    Request(request::Command),
+    /// Pay someone who has no account, with a link that she collects or you cancel.
+    #[command(subcommand)]
+    Link(link::Command),
     /// Pay a base ledger address from the base coins. Needs only the base ledger.
     SendBase(base_coins::SendArguments),
     /// Move side balance to the base ledger. It becomes a forced exit if no operator pays.
@@ -130,15 +139,20 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn follow_era(session: &Session, command: &Command) -> anyhow::Result<()> {
-    use Command::{Balance, Cancel, Deposit, Exit, Lookup, Refresh, Resume, Send, Withdraw};
+    use Command::{Balance, Cancel, Deposit, Exit, Link, Lookup, Refresh, Resume, Send, Withdraw};
     let follow_upgrade = era::follow_upgrade(session);
     match command {
         Send(arguments) if arguments.is_plain_transfer() => {
             session.timer.run_if(true, era::follow_upgrade_if_due(session)).await?
         }
-        Balance(_) => era::follow_upgrade_if_due(session).await,
+        Link(link::Command::Exit { .. }) => drop(follow_upgrade.await),
+        Balance(_) | Command::Request(request::Command::Lookup { .. }) => {
+            era::follow_upgrade_if_due(session).await
+        }
         // With the rules of era 1, they would refuse the keys of a later era.
-        Send(_) | Cancel(_) | Lookup(_) => session.timer.run_if(true, follow_upgrade).await??,
+        Send(_) | Link(_) | Cancel(_) | Lookup(_) => {
+            session.timer.run_if(true, follow_upgrade).await??
+        }
         Withdraw(_) => follow_upgrade.await?,
         Exit(arguments) if arguments.needs_era_2() => follow_upgrade.await?,
         // Any other exit must not depend on a node's answer.
@@ -159,6 +173,8 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
         Command::Faucet(arguments) => deposit::request_coins(session, arguments).await,
         Command::Deposit(arguments) => deposit::start_deposit(session, arguments).await,
         Command::Send(arguments) => send::send_transfers(session, arguments).await,
+        Command::Request(command) => request::run_command(session, command).await,
+        Command::Link(command) => link::run_command(session, command).await,
         Command::SendBase(arguments) => base_coins::send_coins(session, arguments).await,
         Command::Withdraw(arguments) => withdraw::start_withdrawal(session, arguments).await,
         Command::Exit(arguments) => withdraw::start_exit(session, arguments).await,

@@ -15,7 +15,7 @@ pub struct IdentityOptions {
     pub idempotency_key: Option<String>,
     /// Make a second payment, although an equal one is unfinished.
     #[arg(long, conflicts_with = "idempotency_key")]
-    new: bool,
+    pub new: bool,
 }
 
 #[derive(clap::Args)]

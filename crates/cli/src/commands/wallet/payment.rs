@@ -42,6 +42,18 @@ pub async fn pay_request(
         session.console.confirm_payment(&value, text)?;
     }
     let context = Context { is_file, quote: Some(plan.quote) };
+    execute_plan(session, engine, plan, key, context).await
+}
+
+/// `key` is the identifier that the user has given.
+pub async fn execute_plan(
+    session: &Session,
+    engine: &SqliteEngine,
+    plan: Plan,
+    key: Option<String>,
+    context: Context,
+) -> anyhow::Result<()> {
+    let is_bounded = plan.get_record().get_kind() == Kind::Transfer;
     let printer = ProgressPrinter::new(session, plan.get_record())?;
     let on_event = |event| printer.print_event(event);
     match session.timer.run_if(is_bounded, engine.execute(plan, &on_event)).await {
@@ -55,7 +67,7 @@ pub async fn pay_request(
 }
 
 /// An earlier command under `key` may still pay, although this one has sent nothing.
-async fn explain_failed_plan(
+pub async fn explain_failed_plan(
     engine: &SqliteEngine,
     key: Option<String>,
     error: tovana_wallet::Error,

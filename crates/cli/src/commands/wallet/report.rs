@@ -8,6 +8,7 @@ use tovana_wallet::{Kind, Method, Outcome, Payee, Proof, Quote, Report, Row, Sql
 use super::error::PaymentError;
 use super::files::RECEIPTS;
 use super::history::{TransactionKind, log_transaction};
+use super::link::describe_funding;
 use super::receipts::save_receipt;
 use super::session::Session;
 
@@ -27,6 +28,14 @@ pub async fn print_report(
 ) -> anyhow::Result<()> {
     match (report.record.get_kind(), &report.outcome) {
         (Kind::Withdrawal | Kind::Exit, _) => print_payouts(session, &report)?,
+        (Kind::Transfer, Outcome::Paid) if let Some(link) = engine.get_link(&report.record) => {
+            print_paid(
+                session,
+                &report,
+                report.is_repeat(),
+                describe_funding(&link, context.quote)?,
+            )?
+        }
         (Kind::Transfer, Outcome::Paid) => {
             print_transfers(session, engine, &mut report, context).await?
         }
@@ -160,7 +169,7 @@ async fn describe_transfer(
     Ok((value, format!("Sent {amount} to {payee}\nId            {id}\nReceipt       {receipt}")))
 }
 
-fn print_payouts(session: &Session, report: &Report) -> anyhow::Result<()> {
+pub fn print_payouts(session: &Session, report: &Report) -> anyhow::Result<()> {
     let record_fee = session.get_client()?.get_rules().get_fees().record_fee;
     // The report does not say which rows are new, so any of them may have been printed before.
     let is_repeat = report.paid_count < list_paid_rows(report).count();

@@ -1,22 +1,24 @@
 //! `send`.
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
+use clap::error::ErrorKind;
 use tovana_keys::parse_recipient;
-use tovana_protocol::{Address, Amount};
+use tovana_protocol::{Amount, NetworkId};
 use tovana_spreadsheet::parse_amount;
-use tovana_wallet::{Kind, Payee, Request, Terms};
+use tovana_wallet::{Kind, Payee, PaymentRequest, Request};
 
+use super::error::explain_refusal;
 use super::options::{FileOptions, IdentityOptions, ReferenceOption};
 use super::payment::{Presentation, pay_request};
 use super::session::Session;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A side ledger address, tov1…
-    #[arg(required_unless_present = "file", conflicts_with = "file", value_parser = parse_recipient)]
-    recipient: Option<Address>,
+    /// A side ledger address, tov1…, or a payment request, tovana:…
+    #[arg(required_unless_present = "file", conflicts_with = "file")]
+    recipient: Option<PaymentRequest>,
     /// In minor units. The fee is debited on top.
-    #[arg(required_unless_present_any = ["file", "all"], value_parser = parse_amount)]
+    #[arg(value_parser = parse_amount)]
     amount: Option<Amount>,
     /// Send the whole balance, less the fee.
     #[arg(long, conflicts_with = "amount")]
@@ -37,7 +39,8 @@ impl Arguments {
     pub fn is_plain_transfer(&self) -> bool {
         let has_label =
             self.identity.idempotency_key.is_some() || self.reference.reference.is_some();
-        self.file.file.is_none() && !has_label
+        let is_address = |it: &PaymentRequest| it.id.is_none() && it.reference.is_empty();
+        self.recipient.as_ref().is_some_and(is_address) && !has_label
     }
 }
 
@@ -52,12 +55,45 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
         parse_payee,
     )?;
     let presentation = Presentation { is_file: rows.is_some(), is_dry_run: dry_run };
-    let (amount, reference) = (amount.unwrap_or_default(), reference.get_text());
-    let single = recipient.map(|it| vec![Terms { payee: Payee::Account(it), amount, reference }]);
-    let rows = rows.or(single).context("expected RECIPIENT or --file")?;
-    let request = Request { is_whole_balance: all, ..identity.build_request(Kind::Transfer, rows) };
-    // Deriving the key from the passphrase takes about as long as connecting.
-    let (engine, _) =
-        tokio::join!(session.open_engine(), session.timer.run_if(true, session.connect()));
-    pay_request(session, &engine?, request, presentation).await
+    let request = match rows {
+        Some(rows) => identity.build_request(Kind::Transfer, rows),
+        None => {
+            let payee = recipient.context("expected RECIPIENT or --file")?;
+            let network_id = *session.get_client()?.get_network_id();
+            build_single(&network_id, &payee, (amount, all), &identity, reference)?
+        }
+    };
+    pay_request(session, &session.open_connected_engine().await?, request, presentation).await
+}
+
+/// An option may add to what `payee` requests, and never changes it.
+fn build_single(
+    network_id: &NetworkId,
+    payee: &PaymentRequest,
+    (amount, is_whole_balance): (Option<Amount>, bool),
+    identity: &IdentityOptions,
+    ReferenceOption { reference }: ReferenceOption,
+) -> anyhow::Result<Request> {
+    if amount.or(payee.amount).is_none() && !is_whole_balance {
+        let message = "<AMOUNT> or --all is required, unless a payment request has the amount\n";
+        clap::Error::raw(ErrorKind::MissingRequiredArgument, message).exit();
+    }
+    let conflicts = [
+        ("--all", "amount", is_whole_balance && payee.amount.is_some()),
+        ("--reference", "reference", reference.is_some() && !payee.reference.is_empty()),
+        ("--name", "id", identity.idempotency_key.is_some() && payee.id.is_some()),
+        ("--new", "id", identity.new && payee.id.is_some()),
+    ];
+    for (option, parameter, is_conflict) in conflicts {
+        ensure!(
+            !is_conflict,
+            "nothing was sent: {option} conflicts with the payment request's {parameter}"
+        );
+    }
+    let amount = amount.or(is_whole_balance.then_some(Amount::ZERO));
+    let Request { mut rows, key, .. } =
+        payee.build_request(network_id, amount).map_err(explain_refusal)?;
+    rows[0].reference.extend(reference);
+    let request = identity.build_request(Kind::Transfer, rows);
+    Ok(Request { is_whole_balance, key: key.or(request.key.clone()), ..request })
 }

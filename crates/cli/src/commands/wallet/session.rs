@@ -139,6 +139,11 @@ impl Session {
         Ok(Engine::open(store, if is_tweaked { wallet.with_descriptor_key() } else { wallet }))
     }
 
+    /// Deriving the key from the passphrase takes about as long as connecting.
+    pub async fn open_connected_engine(&self) -> anyhow::Result<SqliteEngine> {
+        tokio::join!(self.open_engine(), self.timer.run_if(true, self.connect())).0
+    }
+
     pub fn unlock_seed(&self, key_file: &KeyFile) -> anyhow::Result<[u8; 32]> {
         key_file.decrypt_seed(&self.read_passphrase(key_file)?)
     }
