@@ -1,5 +1,6 @@
 //! A small cluster for each test, and no more clusters at once than the machine can run.
 
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -15,7 +16,8 @@ pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tovana");
 
 /// Base blocks do not wait for a node that has no core to run on.
 const CORES_PER_CLUSTER: usize = 6;
-const LOG_TAIL_LINES: usize = 12;
+const LOG_TAIL_LINES: usize = 5;
+const LOG_LINE_CHARACTERS: usize = 240;
 
 static CORE_COUNT: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
@@ -53,21 +55,26 @@ impl Fixture {
 impl Drop for Fixture {
     fn drop(&mut self) {
         // A returned error is not visible here, and the test runner shows output only on failure.
+        // It shows stdout before stderr, so the test's own error comes last.
         print_log_tails(self.directory.path());
-        if std::thread::panicking() {
+        if std::thread::panicking() || std::env::var_os("TOVANA_KEEP_FILES").is_some() {
             self.directory.disable_cleanup(true);
-            eprintln!("the run's files are in {}", self.directory.path().display());
+            println!("the run's files are in {}", self.directory.path().display());
         }
     }
 }
 
 fn print_log_tails(directory: &Path) {
-    for path in std::fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()) {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    for path in BTreeSet::from_iter(entries.map(|entry| entry.path())) {
         if path.ends_with("log") && path.is_file() {
+            println!("== {}", path.display());
             let log = std::fs::read_to_string(&path).unwrap_or_default();
-            let lines: Vec<_> = log.lines().collect();
-            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
-            eprintln!("== {}\n{tail}", path.display());
+            // A line starts with its timestamp. Only the last copy of a repeated message is kept.
+            let mut messages = HashSet::new();
+            let is_new = |line: &&str| messages.insert(line.split_once(' ').map(|it| it.1.to_owned()));
+            let tail: Vec<_> = log.lines().rev().filter(is_new).take(LOG_TAIL_LINES).collect();
+            tail.iter().rev().for_each(|line| println!("{line:.LOG_LINE_CHARACTERS$}"));
         } else {
             print_log_tails(&path);
         }

@@ -250,6 +250,15 @@ impl Devnet {
     }
 }
 
+impl Drop for Devnet {
+    /// A node that outlived the base ledger would end its log with connection errors.
+    fn drop(&mut self) {
+        let mut nodes = self.list_running_nodes();
+        nodes.reverse();
+        self.kill_nodes(&nodes);
+    }
+}
+
 fn parse_port(url: &str) -> anyhow::Result<u16> {
     let port = url.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     port.with_context(|| format!("base_url {url:?} has no port"))
