@@ -72,7 +72,8 @@ fn print_log_tails(directory: &Path) {
             let log = std::fs::read_to_string(&path).unwrap_or_default();
             // A line starts with its timestamp. Only the last copy of a repeated message is kept.
             let mut messages = HashSet::new();
-            let is_new = |line: &&str| messages.insert(line.split_once(' ').map(|it| it.1.to_owned()));
+            let is_new =
+                |line: &&str| messages.insert(line.split_once(' ').map(|it| it.1.to_owned()));
             let tail: Vec<_> = log.lines().rev().filter(is_new).take(LOG_TAIL_LINES).collect();
             tail.iter().rev().for_each(|line| println!("{line:.LOG_LINE_CHARACTERS$}"));
         } else {

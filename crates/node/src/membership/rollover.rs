@@ -6,7 +6,7 @@
 //! the same vault; if two do, the second only redeems another vault.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -28,7 +28,8 @@ const MAX_DEPOSIT_VAULTS: u64 = 16;
 /// Leaves room for vaults whose Repay the guard lacks.
 const MAX_LISTED_VAULTS: usize = 16 * MAX_REDEEM_VAULTS;
 
-/// The vaults that are this node's turn in one ledger, largest first, and its balance there.
+/// The vaults that are this node's turn in one ledger, largest first, and its balance there. Both
+/// are what remains once the redeemer has spent that balance.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Rollovers {
     balance: Amount,
@@ -123,6 +124,11 @@ impl RolloverIndex {
         let mut vaults = self.vaults.lock();
         vaults.set_drain_plan(request.drain_plan.clone());
         vaults.update(ledger);
+        // The redeemer does not save up for a vault. A deposit of only what the whole balance lacks
+        // would go to a smaller one, and so would the deposit of every later turn.
+        let affordable = vaults.select_vaults(ledger, &criteria, balance, MAX_LISTED_VAULTS);
+        let balance = affordable.iter().map(|it| it.amount).fold(balance, Amount::saturating_sub);
+        let affordable = BTreeSet::from_iter(affordable);
         let max_amount = balance.saturating_add(spare_capital);
         let others = request
             .is_full
@@ -133,6 +139,7 @@ impl RolloverIndex {
         let rollovers = rollovers.filter(is_own_turn);
         let rollovers = rollovers
             .chain(vaults.list_drainable(ledger, &criteria, is_own_turn))
+            .filter(|vault| !affordable.contains(vault))
             .take(MAX_LISTED_VAULTS);
         Rollovers {
             balance,
@@ -150,4 +157,49 @@ fn list_survivors(ledger: &Tree, signer_set: &Digest) -> Vec<Address> {
 fn get_max_deposit(context: &Context) -> Amount {
     let vault_amount = context.genesis.parameters.max_vault_amount;
     context.get_spare_capital().min(Amount(vault_amount.0.saturating_mul(MAX_DEPOSIT_VAULTS)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::{Action, Era, Parameters};
+
+    use super::*;
+
+    const WATCHER: Actor = Actor::Watcher(0);
+
+    /// Returns the amounts of the vaults of all turns, and the balance that counts toward them.
+    fn list_all_turns(network: &TestNetwork) -> (Vec<Amount>, Amount) {
+        let (index, mut amounts) = (RolloverIndex::new(WATCHER.get_address()), Vec::new());
+        let mut balance = Amount::ZERO;
+        for turn in 0..network.list_seated_actors().len() as u32 {
+            let (spare_capital, base_fee) = (Amount(100_000), Amount::ZERO);
+            let drain_plan = Default::default();
+            let request =
+                ListRollovers { turn, spare_capital, base_fee, drain_plan, is_full: true };
+            let rollovers = index.list_rollovers(&network.state, &request);
+            amounts.extend(rollovers.vaults.iter().map(|(_, amount)| *amount));
+            balance = rollovers.balance;
+        }
+        (amounts, balance)
+    }
+
+    #[test]
+    fn balance_that_redeems_a_smaller_vault_does_not_count_toward_a_rollover() {
+        let parameters = Parameters { epoch_length: 20, ..Parameters::default() };
+        let mut network = TestNetwork::from_era(Era::NEWEST, parameters, 5, 1);
+        network.fund_genesis();
+        let user = Actor::Operator(1);
+        network.deposit(user, Amount(20_000));
+        network.execute_action(Actor::Operator(0), Action::Leave).unwrap();
+        network.mine_blocks(20);
+        assert_eq!(list_all_turns(&network), (vec![Amount(20_000)], Amount::ZERO));
+
+        network.deposit(WATCHER, Amount(10_000));
+        assert_eq!(list_all_turns(&network), (vec![Amount(20_000)], Amount::ZERO));
+
+        // This balance redeems the old vault, so no turn deposits for it again.
+        network.deposit(WATCHER, Amount(20_000));
+        assert_eq!(list_all_turns(&network), (Vec::new(), Amount::ZERO));
+    }
 }
