@@ -12,6 +12,9 @@ use tovana_protocol::{Address, Amount, Parameters, Role};
 
 use crate::Context;
 
+/// A payment of all spare coins leaves this fraction of the fee reserve among them.
+const FEE_MARGIN_DIVISOR: u64 = 256;
+
 /// The greater needs more coins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reserve {
@@ -53,6 +56,13 @@ impl Reserve {
             Self::None => status.balance.to_protocol(),
             Self::FeesAnd(capital) => status.liquidity.to_protocol().saturating_sub(capital),
         }
+    }
+
+    /// Returns what a payment of all `spare` coins leaves. The node's duties queue transactions
+    /// between the quote and the signature, and their fees must not make the amount unaffordable.
+    pub fn compute_fee_margin(self, status: &BroadcasterStatus, spare: Amount) -> Amount {
+        let margin = Amount(status.required_fee_reserve.to_sat() / FEE_MARGIN_DIVISOR);
+        if self != Self::None && margin < spare { margin } else { Amount::ZERO }
     }
 }
 
@@ -111,6 +121,24 @@ mod tests {
     use tovana_protocol::Era;
 
     use super::*;
+
+    #[test]
+    fn quote_of_all_spare_coins_is_still_spare_after_a_checkpoint_is_queued() {
+        let build_status = |pending_fees: u64| BroadcasterStatus {
+            balance: bitcoin::Amount::from_sat(9_000_000),
+            liquidity: bitcoin::Amount::from_sat(8_000_000 - pending_fees),
+            required_fee_reserve: bitcoin::Amount::from_sat(1_000_000 + pending_fees),
+            ..BroadcasterStatus::default()
+        };
+        let compute_quote = |reserve: Reserve| {
+            let spare = reserve.compute_spare_coins(&build_status(0));
+            spare.saturating_sub(reserve.compute_fee_margin(&build_status(0), spare))
+        };
+        let later_spare = Reserve::FEES.compute_spare_coins(&build_status(1_000));
+        assert!((Amount(7_990_000)..=later_spare).contains(&compute_quote(Reserve::FEES)));
+        assert_eq!(compute_quote(Reserve::FeesAnd(Amount(7_999_999))), Amount(1));
+        assert_eq!(compute_quote(Reserve::None), Amount(9_000_000));
+    }
 
     #[test]
     fn reserve_follows_the_role_and_ends_with_the_last_duty() {

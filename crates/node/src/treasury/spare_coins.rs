@@ -43,7 +43,7 @@ impl SpareCoins {
     }
 
     /// Returns the amount, and the fee that the transaction pays itself. With a reserve the fee is
-    /// zero, because a child pays it. An `amount` of `None` is all that is spare.
+    /// zero, because a child pays it. An `amount` of `None` is all that is spare, less a margin.
     async fn check_amount(
         &self,
         amount: Option<Amount>,
@@ -71,7 +71,8 @@ impl SpareCoins {
             (None, _) => Amount::ZERO,
         };
         let spare = reserve.compute_spare_coins(&status).saturating_sub(fee);
-        let amount = amount.unwrap_or(spare);
+        let amount =
+            amount.unwrap_or(spare.saturating_sub(reserve.compute_fee_margin(&status, spare)));
         if !(Amount(1)..=spare).contains(&amount) {
             return Err(Error::InvalidRequest(format!(
                 "amount is {amount}, and {spare} of the node's {} base coins are spare; its duties \
