@@ -16,6 +16,7 @@ pub struct Metrics {
     operation_count: Gauge,
     mempool_operation_count: Gauge,
     pub cached_block_count: Gauge,
+    pub excluded_leader_count: Gauge,
     pub is_voting: Gauge,
     pub is_forked: Gauge,
     pub journal_sync_seconds: DurationHistogram,
@@ -73,6 +74,7 @@ impl Metrics {
             ("log_operations", "Operations in the log", &self.operation_count),
             ("mempool_operations", "Operations in the mempool", &self.mempool_operation_count),
             ("cached_blocks", "Blocks that consensus holds or awaits", &self.cached_block_count),
+            ("excluded_leaders", "Operators whose terms go to others", &self.excluded_leader_count),
             ("is_voting", "1 while this node takes part in consensus", &self.is_voting),
             ("is_forked", "1 while the log conflicts with the settled one", &self.is_forked),
         ] {

@@ -112,7 +112,7 @@ impl ActivityRecorder {
     }
 
     fn check_signers(&self, proposal: &Proposal<sha256::Digest>, signers: &Signers) {
-        if self.leaders.elect(proposal.view()).get() == self.own_index {
+        if self.leaders.get_leader(proposal.view()).get() == self.own_index {
             let block = BlockId::new(proposal.view(), proposal.payload);
             self.duplicates.record_certificate(block, self.has_own_vote(signers));
         }
@@ -142,6 +142,7 @@ impl Reporter for ActivityRecorder {
             Activity::Notarization(value) => {
                 tracing::debug!(view = value.view().get(), "notarized a block");
                 self.check_signers(&value.proposal, &value.certificate.signers);
+                self.blocks.prefetch_block(BlockId::new(value.view(), value.proposal.payload));
                 self.publish_certificate(Certificate::Notarization(value));
             }
             Activity::Finalization(value) => {
@@ -149,6 +150,7 @@ impl Reporter for ActivityRecorder {
                 self.check_signers(&value.proposal, &value.certificate.signers);
                 let has_own_vote = self.has_own_vote(&value.certificate.signers);
                 self.blocks.record_finalization(value.view().get());
+                self.blocks.prefetch_block(BlockId::new(value.view(), value.proposal.payload));
                 self.finalizations.submit(value.view().get(), has_own_vote, value.clone());
                 self.publish_certificate(Certificate::Finalization(value));
             }

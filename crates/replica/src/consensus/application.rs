@@ -12,6 +12,7 @@ use tovana_protocol::{BaseHeight, Digest, Header, Segment};
 use super::block::{ConsensusContext, MAX_BLOCK_BYTES};
 use super::blocks::BlockId;
 use super::convert::to_address;
+use super::leaders::Leaders;
 use super::pacing::Pacer;
 use super::speculation::{Executed, Speculation, has_operations};
 use super::{Block, Interceptor};
@@ -26,7 +27,7 @@ use crate::{StoreError, get_unix_time_ms};
 const MAX_BLOCK_IMPORTS: u32 = 64;
 /// About 100 ms of work. A block that took longer than the timeouts would never be final.
 const MAX_IMPORT_WEIGHT: usize = 2_048;
-/// Leaves room for the header and the imports.
+/// Leaves room for the header, the imports and the exclusions.
 const MAX_OPERATION_BYTES_PER_BLOCK: usize = MAX_BLOCK_BYTES - 4_096;
 /// Blocks that become final together are one commit, which must fit in one response to a follower.
 const MAX_UNFINALIZED_BYTES: u64 = MAX_RESPONSE_BYTES as u64 / 2;
@@ -49,13 +50,22 @@ impl Application {
     pub async fn build_block(
         &self,
         context: ConsensusContext,
+        leaders: &Leaders,
     ) -> Result<Option<Block>, StoreError> {
         let (start, parent_id) = (Instant::now(), BlockId::new(context.parent.0, context.parent.1));
         let Some(Ok(parent)) = self.speculation.execute_ancestry(parent_id).await? else {
             return Ok(None);
         };
+        let parent_block = match parent_id.view {
+            0 => None,
+            _ => self.speculation.blocks.fetch_briefly(parent_id).await,
+        };
         let (timestamp_ms, (state, segments)) = self.wait_for_body(&parent, start).await?;
         let parent_state = parent.get_commitment().await;
+        let Some(exclusions) = leaders.propose_exclusions(context.view(), parent_block.as_deref())
+        else {
+            return Ok(None);
+        };
         let header = state.describe(Header {
             height: self.speculation.get_child_height(&parent.header),
             parent: parent.digest,
@@ -69,7 +79,9 @@ impl Application {
         });
         let hashed = segments.iter().map(|checked| Arc::clone(&checked.hashed)).collect();
         let epoch_height = self.speculation.get_epoch_height(header.height);
-        let Some(block) = Block::new(header, epoch_height, hashed) else { return Ok(None) };
+        let Some(block) = Block::new(header, epoch_height, hashed, exclusions) else {
+            return Ok(None);
+        };
         let executed = parent.build_child(block.header.clone(), state, segments).await;
         self.speculation.insert(&block, executed);
         Ok(self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await)

@@ -1,8 +1,8 @@
 //! Answers the engine, which knows blocks only by their digest.
 //!
 //! A notarize vote says that this operator has the block, that its header names the right view,
-//! leader and parent, and that its imports are recent. Execution runs while those votes travel, and
-//! decides the finalize vote.
+//! leader and parent, that its imports are recent, and that its exclusions are justified. Execution
+//! runs while those votes travel, and decides the finalize vote.
 
 use std::sync::Arc;
 
@@ -59,7 +59,8 @@ fn spawn_reply<T: Send + 'static>(
 impl Automaton {
     async fn build_proposal(self, context: ConsensusContext) -> Option<sha256::Digest> {
         let view = context.view().get();
-        let block = self.failure.check(self.application.build_block(context).await)??;
+        let block =
+            self.failure.check(self.application.build_block(context, &self.leaders).await)??;
         let digest = to_consensus_digest(block.get_digest());
         tracing::debug!(view, timestamp_ms = block.header.timestamp_ms, "built a block");
         let id = BlockId { view, digest: block.get_digest() };
@@ -88,7 +89,9 @@ impl Automaton {
         if !self.application.is_fresh(&block) {
             return None;
         }
-        let is_valid = block.get_context() == context;
+        let parent = self.blocks.get_block(BlockId::from_parent(&block.header));
+        let is_valid = block.get_context() == context
+            && self.leaders.verify_exclusions(&block, parent.as_deref()).await;
         tracing::debug!(view = id.view, is_valid, "received a block");
         let head_height = self.application.chain.get_view().header.height;
         if is_valid && block.header.height.0.saturating_sub(head_height.0) <= MAX_EARLY_BLOCKS {

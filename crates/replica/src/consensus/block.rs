@@ -14,6 +14,7 @@ use commonware_cryptography::{ed25519, sha256};
 use tovana_protocol::{Address, Digest, Domain, Header, Segment, decode, encode, merkle};
 
 use super::convert::{to_consensus_digest, to_public_key};
+use super::exclusions::Exclusions;
 use crate::View;
 use crate::segment::HashedSegment;
 
@@ -29,6 +30,7 @@ pub struct Block {
     /// The height above the epoch's anchor. It is part of the stored encoding, but nothing relies on it.
     pub(super) epoch_height: u64,
     pub(super) segments: Vec<Arc<HashedSegment>>,
+    pub(super) exclusions: Exclusions,
     digest: Digest,
     leader: ed25519::PublicKey,
     encoded: Bytes,
@@ -39,6 +41,7 @@ struct EncodedBlock<S> {
     header: Header,
     epoch_height: u64,
     segments: Vec<S>,
+    exclusions: Exclusions,
 }
 
 impl Block {
@@ -47,16 +50,27 @@ impl Block {
         header: Header,
         epoch_height: u64,
         segments: Vec<Arc<HashedSegment>>,
+        exclusions: Exclusions,
     ) -> Option<Self> {
-        let header = Header { body_digest: hash_body(epoch_height, &segments), ..header };
+        let header =
+            Header { body_digest: hash_body(epoch_height, &segments, &exclusions), ..header };
         let plain_segments = segments.iter().map(|hashed| &hashed.segment).collect();
         let encoded = encode(&EncodedBlock {
             header: header.clone(),
             epoch_height,
             segments: plain_segments,
+            exclusions: exclusions.clone(),
         });
         let (digest, leader) = (header.compute_digest(), to_public_key(&header.leader)?);
-        Some(Self { header, epoch_height, segments, digest, leader, encoded: encoded.into() })
+        Some(Self {
+            header,
+            epoch_height,
+            segments,
+            exclusions,
+            digest,
+            leader,
+            encoded: encoded.into(),
+        })
     }
 
     /// Returns the parent of an epoch's first block. Several headers may end the previous epoch,
@@ -72,7 +86,8 @@ impl Block {
             parent_state_root: Digest::ZERO,
             ..epoch_end.clone()
         };
-        Self::new(header, 0, Vec::new()).expect("32 zero bytes encode a curve point")
+        Self::new(header, 0, Vec::new(), Exclusions::default())
+            .expect("32 zero bytes encode a curve point")
     }
 
     pub fn get_header(&self) -> &Header {
@@ -93,7 +108,7 @@ impl Block {
 
     /// Returns the block with another header, or `None` if its leader is not a curve point.
     pub fn replace_header(self, header: Header) -> Option<Self> {
-        Self::new(header, self.epoch_height, self.segments)
+        Self::new(header, self.epoch_height, self.segments, self.exclusions)
     }
 
     /// Returns the block with other segments, and a header that commits to them.
@@ -115,7 +130,8 @@ impl Block {
             byte_count: self.header.byte_count + sum_bytes(&segments) - sum_bytes(&self.segments),
             ..self.header
         };
-        Self::new(header, self.epoch_height, segments).expect("the leader is unchanged")
+        Self::new(header, self.epoch_height, segments, self.exclusions)
+            .expect("the leader is unchanged")
     }
 
     /// Returns what the header claims about its place in consensus.
@@ -137,23 +153,24 @@ impl Block {
         header: Header,
         epoch_height: u64,
         segments: Vec<Segment>,
+        exclusions: Exclusions,
     ) -> Option<Self> {
         let body_digest = header.body_digest;
-        let block = Self::new(header, epoch_height, hash_segments(segments).ok()?)?;
+        let block = Self::new(header, epoch_height, hash_segments(segments).ok()?, exclusions)?;
         (block.header.body_digest == body_digest && block.encoded.len() <= MAX_BLOCK_BYTES)
             .then_some(block)
     }
 
     fn parse(encoded: Bytes) -> Result<Self, &'static str> {
-        let EncodedBlock { header, epoch_height, segments } =
+        let EncodedBlock { header, epoch_height, segments, exclusions } =
             decode(&encoded).map_err(|_| "malformed encoding")?;
         let segments = hash_segments(segments)?;
-        if hash_body(epoch_height, &segments) != header.body_digest {
+        if hash_body(epoch_height, &segments, &exclusions) != header.body_digest {
             return Err("body does not match body_digest");
         }
         let leader = to_public_key(&header.leader).ok_or("leader is not a curve point")?;
         let digest = header.compute_digest();
-        Ok(Self { header, epoch_height, segments, digest, leader, encoded })
+        Ok(Self { header, epoch_height, segments, exclusions, digest, leader, encoded })
     }
 }
 
@@ -164,9 +181,13 @@ fn hash_segments(segments: Vec<Segment>) -> Result<Vec<Arc<HashedSegment>>, &'st
     HashedSegment::hash_all(segments).map_err(|_| "segment over a limit")
 }
 
-fn hash_body(epoch_height: u64, segments: &[Arc<HashedSegment>]) -> Digest {
+fn hash_body(
+    epoch_height: u64,
+    segments: &[Arc<HashedSegment>],
+    exclusions: &Exclusions,
+) -> Digest {
     let digests: Vec<Digest> = segments.iter().map(|hashed| hashed.digest).collect();
-    Digest::hash_value(Domain::BlockBody, &(epoch_height, digests))
+    Digest::hash_value(Domain::BlockBody, &(epoch_height, digests, exclusions))
 }
 
 impl Write for Block {
@@ -204,7 +225,9 @@ mod tests {
     fn a_mutated_block_fails_to_decode_or_has_another_digest() {
         let header = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
         let segments = [Segment::Import(BaseHeight(1)), Segment::Operations(vec![vec![1; 9]; 3])];
-        let block = Block::new(header, 5, segments.map(HashedSegment::new).into()).unwrap();
+        let exclusions = Exclusions::default().build_child(1, [2].into_iter().collect(), 4);
+        let block =
+            Block::new(header, 5, segments.map(HashedSegment::new).into(), exclusions).unwrap();
         let encoded = block.encode().to_vec();
         assert_eq!(Block::decode(encoded.clone()).unwrap().digest, block.digest);
 

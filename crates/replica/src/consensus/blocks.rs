@@ -33,6 +33,7 @@ use crate::runtime::{self, Instant};
 /// The broadcast is usually just about to arrive.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(40);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(320);
+const BRIEF_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 const PEERS_PER_REQUEST: usize = 2;
 /// The backlog is the stored blocks between the head and the last finalization. A quorum does not
 /// wait for a slow operator, which would otherwise keep every block, and a state for each.
@@ -168,6 +169,20 @@ impl BlockStore {
         }
     }
 
+    /// Starts to fetch a block that has a certificate. Delivery finds its ancestors one round trip
+    /// at a time, so an operator that relied on that would fall further behind a distant leader.
+    pub fn prefetch_block(self: &Arc<Self>, id: BlockId) {
+        if self.get_block(id).is_none() && !self.is_backlog_full(&self.chain.get_view()) {
+            let store = Arc::clone(self);
+            runtime::spawn(async move { store.fetch_briefly(id).await });
+        }
+    }
+
+    /// Gives up after a few requests, because peers keep only recent blocks.
+    pub async fn fetch_briefly(&self, id: BlockId) -> Option<Arc<Block>> {
+        runtime::timeout(BRIEF_FETCH_TIMEOUT, self.fetch_block(id)).await.ok()
+    }
+
     pub async fn serve_peers(&self, receiver: SubReceiver<PublicKey>) {
         let mut inbox = Inbox::new(receiver);
         while let Some((peer, bytes)) = inbox.receive_message().await {
@@ -245,7 +260,7 @@ mod tests {
     #[test]
     fn repeated_requests_for_a_block_share_one_response() {
         let header = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
-        let block = Block::new(header, 0, Vec::new()).unwrap();
+        let block = Block::new(header, 0, Vec::new(), Default::default()).unwrap();
         let (id, entry) = (BlockId { view: 1, digest: block.get_digest() }, Entry::default());
         assert_eq!(entry.encode_response(id), None);
 

@@ -26,6 +26,7 @@ use tokio::sync::{Notify, Semaphore};
 use tovana_protocol::{Digest, decode, encode};
 
 use super::convert::to_address;
+use super::exclusions::count_tolerated_faults;
 use super::inbox::Inbox;
 use super::leaders::Leaders;
 use super::manifest::Manifest;
@@ -168,7 +169,7 @@ impl Broadcaster {
 
     fn is_leader(&self, peer: &PublicKey, view: u64) -> bool {
         let participants = self.leaders.scheme.participants();
-        view > 0 && participants.index(peer) == Some(self.leaders.elect(View::new(view)))
+        view > 0 && participants.index(peer) == Some(self.leaders.get_leader(View::new(view)))
     }
 
     /// Counts a message against its sender's allowance, and forgets past views.
@@ -182,7 +183,7 @@ impl Broadcaster {
     }
 
     fn get_fault_count(&self) -> usize {
-        (self.leaders.scheme.participants().len() - 1) / 3
+        count_tolerated_faults(self.leaders.scheme.participants().len())
     }
 
     fn find_block(&self, digest: Digest) -> Option<Arc<Block>> {
@@ -340,7 +341,9 @@ mod tests {
     fn blocks_of_other_views_are_bounded_and_evict_none_of_the_current_view() {
         let header = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
         let segment = Segment::Operations(vec![vec![0; MAX_BLOCK_BYTES - 4_096]]);
-        let block = Arc::new(Block::new(header, 0, vec![HashedSegment::new(segment)]).unwrap());
+        let block = Arc::new(
+            Block::new(header, 0, vec![HashedSegment::new(segment)], Default::default()).unwrap(),
+        );
         let (mut views, current) = (BTreeMap::new(), MAX_VIEWS_BEHIND);
         for view in (0..MAX_MESSAGES_PER_VIEW).flat_map(|_| 0..current + MAX_VIEWS_AHEAD) {
             cache_block(&mut views, view, Arc::clone(&block), current);

@@ -3,10 +3,12 @@
 //! An objection is a plain message that binds nobody. A nullify vote would: it bars its operator
 //! from voting for that view's block, so with a third down, one mistaken vote stalls the term.
 //! Each node repeats its objections at a fixed interval, so that message is also its heartbeat.
+//! It lists the operators that the node suspects too.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use commonware_consensus::types::View;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
@@ -15,6 +17,7 @@ use commonware_utils::ordered::Quorum;
 use tovana_protocol::{decode, encode};
 
 use super::Operator;
+use super::exclusions::OperatorSet;
 use super::leaders::Leaders;
 use super::network::Channel;
 use super::pacemaker::{HEARTBEAT_INTERVAL, MAX_LISTED_OBJECTIONS};
@@ -27,7 +30,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Firing the timeout again repeats the nullify vote. The engine's own retries slow down with its
 /// clock, so they could come half a minute after a partition has healed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(800);
-const MAX_MESSAGE_BYTES: usize = size_of::<u32>() + MAX_LISTED_OBJECTIONS * size_of::<u64>();
+const MAX_OBJECTION_BYTES: usize = size_of::<u32>() + MAX_LISTED_OBJECTIONS * size_of::<u64>();
+/// Fills the list of objections, because earlier releases ignore only what follows a full list.
+const NO_TERM: u64 = u64::MAX;
 
 /// Exchanges objections, and fires the engine's timeout in each view of a term that is over.
 pub async fn enforce_deadlines(
@@ -38,10 +43,10 @@ pub async fn enforce_deadlines(
 ) -> ! {
     let mut views = leaders.current_view.subscribe();
     let [mut check_time, mut heartbeat_time] = [Instant::now(); 2];
-    let (mut sent_terms, mut last_expiry) = (None, None);
+    let (mut sent, mut last_expiry) = (None, None);
     loop {
         runtime::select! {
-            Ok((peer, bytes)) = receiver.recv() => drop(record_objections(leaders, &peer, bytes.as_ref())),
+            Ok((peer, bytes)) = receiver.recv() => drop(record_heartbeat(leaders, &peer, bytes.as_ref())),
             Ok(()) = views.changed() => {}
             () = runtime::sleep_until(check_time) => {
                 check_time = Instant::now() + CHECK_INTERVAL;
@@ -49,8 +54,10 @@ pub async fn enforce_deadlines(
             }
             () = runtime::sleep_until(heartbeat_time) => {
                 heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
-                sent_terms = None;
+                sent = None;
                 leaders.set_sync_duration(participation.get_sync_duration());
+                let excluded = leaders.pacemaker.lock().schedule.get_final_exclusions().get_target();
+                chain.metrics.excluded_leader_count.set(excluded.list_members().count() as i64);
                 chain.metrics.is_voting.set(participation.is_voting(chain).into());
             }
         }
@@ -63,10 +70,14 @@ pub async fn enforce_deadlines(
             last_expiry = Some((view, Instant::now()));
             leaders.clock.set_expired(true);
         }
+        let suspects = pacemaker.list_suspects();
         drop(pacemaker);
-        if sent_terms.as_ref().is_none_or(|sent: &Vec<u64>| !sent.ends_with(&terms)) {
-            sender.send(Recipients::All, encode(&terms), true);
-            sent_terms = Some(terms);
+        let is_new = |(sent_terms, sent_suspects): &(Vec<u64>, OperatorSet)| {
+            !sent_terms.ends_with(&terms) || *sent_suspects != suspects
+        };
+        if sent.as_ref().is_none_or(is_new) {
+            sender.send(Recipients::All, encode_heartbeat(terms.clone(), suspects), true);
+            sent = Some((terms, suspects));
         }
     }
 }
@@ -85,10 +96,23 @@ fn check_leader(chain: &Chain, leaders: &Leaders, speculation: &Speculation) {
     }
 }
 
-fn record_objections(leaders: &Leaders, peer: &PublicKey, bytes: &[u8]) -> Option<()> {
+fn encode_heartbeat(mut terms: Vec<u64>, suspects: OperatorSet) -> Vec<u8> {
+    terms.resize(MAX_LISTED_OBJECTIONS, NO_TERM);
+    encode(&(terms, suspects))
+}
+
+/// A heartbeat of an earlier release has no suspects.
+fn decode_heartbeat(bytes: &[u8]) -> Option<(Vec<u64>, Option<OperatorSet>)> {
+    let (terms, mut rest) = bytes.split_at(bytes.len().min(MAX_OBJECTION_BYTES));
+    Some((decode(terms).ok()?, OperatorSet::deserialize(&mut rest).ok()))
+}
+
+fn record_heartbeat(leaders: &Leaders, peer: &PublicKey, bytes: &[u8]) -> Option<()> {
     let operator = leaders.scheme.participants().index(peer)?.get() as usize;
-    let terms: Vec<u64> = decode(bytes.get(..MAX_MESSAGE_BYTES).unwrap_or(bytes)).ok()?;
-    leaders.pacemaker.lock().record_heartbeat(operator, &terms, Instant::now());
+    let ((terms, suspects), now) = (decode_heartbeat(bytes)?, Instant::now());
+    let mut pacemaker = leaders.pacemaker.lock();
+    pacemaker.record_heartbeat(operator, &terms, now);
+    pacemaker.record_suspects(operator, suspects?, now);
     Some(())
 }
 
@@ -106,4 +130,19 @@ fn has_unproposed(
     let first_pending = speculation.blocks.find_first_arrival(is_pending);
     let end = first_pending.map_or(arrivals.end, |arrival| arrival.min(arrivals.end));
     has_executable(chain, chain.mempool.list_unproposed(&abandoned_views), arrivals.start..end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heartbeats_are_compatible_with_releases_that_list_no_suspects() {
+        assert_eq!(decode_heartbeat(&encode(&vec![7_u64])), Some((vec![7], None)));
+        let suspects = OperatorSet::from_iter([2, 63]);
+        let encoded = encode_heartbeat(vec![7], suspects);
+        let terms: Vec<u64> = decode(&encoded[..MAX_OBJECTION_BYTES]).unwrap();
+        assert_eq!(terms[..2], [7, NO_TERM]);
+        assert_eq!(decode_heartbeat(&encoded), Some((terms, Some(suspects))));
+    }
 }

@@ -14,6 +14,7 @@ use super::Operator;
 use super::blocks::{BlockId, BlockStore};
 use super::convert::{Finalization, to_certificate, to_finalization};
 use super::journal::Journal;
+use super::leaders::Leaders;
 use super::speculation::{Ancestry, Executed, Speculation};
 use crate::StoreError;
 use crate::execution::HeadState;
@@ -27,6 +28,7 @@ const MAX_DELIVERY_LAG: u64 = 2;
 
 pub struct Delivery {
     pub operator: Arc<Operator>,
+    pub leaders: Arc<Leaders>,
     pub speculation: Arc<Speculation>,
     pub blocks: Arc<BlockStore>,
     pub journal: Arc<Journal>,
@@ -81,6 +83,9 @@ impl Delivery {
             if self.try_commit(&ancestry, &executions, finalization).await? {
                 break;
             }
+        }
+        if let Some(block) = self.blocks.get_block(id) {
+            self.leaders.record_final_block(&block);
         }
         let view = self.operator.chain.get_view();
         let head_view = self.speculation.get_head_id(&view).view;

@@ -1,72 +1,153 @@
 //! Tracks who leads, and tells the [`Pacemaker`] what the engine does.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::elector::{Elector, RoundRobinElector};
+use commonware_consensus::simplex::elector::{self, Config as _, RoundRobin, Scheduled, Terms};
 use commonware_consensus::simplex::types::Attributable;
-use commonware_consensus::types::{Epoch, Round, View};
+use commonware_consensus::types::{Round, View};
+use commonware_cryptography::Sha256;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::Participant;
-use commonware_utils::ordered::Quorum;
+use commonware_utils::ordered::{Quorum, Set};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::Scheme;
 use super::activity::Activity;
 use super::blocks::{BlockId, BlockStore};
 use super::clock::EngineClock;
+use super::exclusions::Exclusions;
 use super::pacemaker::Pacemaker;
 use super::session::TERM_LENGTH;
-use crate::runtime::Instant;
+use super::{Block, Scheme};
+use crate::runtime::{self, Instant};
+
+const SUPPORT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub struct Leaders {
-    pub epoch: Epoch,
     pub scheme: Scheme,
-    pub elector: RoundRobinElector<Scheme>,
     pub clock: EngineClock,
     pub pacemaker: Mutex<Pacemaker>,
     /// The view that the engine is in.
     pub current_view: watch::Sender<View>,
     /// The views after the last certified block that a nullification has skipped.
     pub abandoned_views: Mutex<Range<u64>>,
+    /// The view of the newest block that the schedule has taken.
+    final_view: Mutex<u64>,
+}
+
+/// Gives the engine the leaders of the [`Schedule`](super::schedule::Schedule).
+#[derive(Clone)]
+pub struct Elector {
+    pub leaders: Arc<Leaders>,
+    pub terms: Terms,
+}
+
+impl elector::Config<Scheme> for Elector {
+    type Elector = Self;
+
+    fn build(self, _: &Set<PublicKey>) -> Self {
+        self
+    }
+}
+
+impl elector::Elector<Scheme> for Elector {
+    type Mode = Scheduled;
+
+    fn terms(&self) -> Terms {
+        self.terms
+    }
+
+    fn elect(&self, round: Round, (): ()) -> Participant {
+        let term = get_term(round.view());
+        Participant::from_usize(self.leaders.pacemaker.lock().schedule.elect_leader(term))
+    }
 }
 
 fn get_term(view: View) -> u64 {
     view.term_index(TERM_LENGTH)
 }
 
-/// Lists `view`, and the first view of each later term.
-fn list_term_starts(view: View) -> impl Iterator<Item = View> {
-    std::iter::successors(Some(view), |view| Some(view.next_term_start(TERM_LENGTH)))
+/// Lists the owner of each term of a turn. `seed` shuffles them, so that neighbouring keys do not
+/// fail in a row. Earlier releases have the same order.
+fn list_owners(first_round: Round, scheme: &Scheme, seed: &[u8]) -> Vec<usize> {
+    let rotation: elector::RoundRobinElector<Scheme> =
+        RoundRobin::<Sha256>::shuffled(seed).build(scheme.participants());
+    let get_owner = |term: usize| {
+        let round = Round::new(first_round.epoch(), View::new(term as u64));
+        elector::Elector::elect(&rotation, round, ()).into()
+    };
+    (0..scheme.participants().len()).map(get_owner).collect()
 }
 
 impl Leaders {
     pub fn new(
         first_round: Round,
         scheme: Scheme,
-        elector: RoundRobinElector<Scheme>,
+        seed: &[u8],
         operation_timeout: Duration,
     ) -> Self {
-        let (epoch, operator_count) = (first_round.epoch(), scheme.participants().len());
-        let term_starts = list_term_starts(View::new(1)).take(operator_count);
-        let mut order = vec![0; operator_count];
-        for view in term_starts {
-            let leader = elector.elect(Round::new(epoch, view), ());
-            order[get_term(view) as usize % operator_count] = leader.get() as usize;
-        }
+        let owners = list_owners(first_round, &scheme, seed);
         let own_index = scheme.me().map_or(0, |membership| membership.index().get() as usize);
         Self {
-            epoch,
             scheme,
-            elector,
             clock: EngineClock::default(),
-            pacemaker: Pacemaker::new(order, own_index, operation_timeout, Instant::now()).into(),
+            pacemaker: Pacemaker::new(owners, own_index, operation_timeout, Instant::now()).into(),
             current_view: watch::Sender::new(first_round.view()),
             abandoned_views: Mutex::default(),
+            final_view: Mutex::default(),
         }
+    }
+
+    pub fn record_final_block(&self, block: &Block) {
+        let (mut final_view, view) = (self.final_view.lock(), block.header.view);
+        if view > *final_view {
+            *final_view = view;
+            let term = get_term(View::new(view));
+            self.pacemaker.lock().schedule.record_final_block(term, &block.exclusions);
+        }
+    }
+
+    /// Returns the exclusions of this operator's block in `view`, or `None` if `parent` gives that
+    /// view to another leader. `parent` is `None` if it is the anchor, or no peer has its body.
+    pub fn propose_exclusions(&self, view: View, parent: Option<&Block>) -> Option<Exclusions> {
+        let (pacemaker, term) = (self.pacemaker.lock(), get_term(view));
+        let schedule = &pacemaker.schedule;
+        let inherited = parent.map_or(schedule.get_final_exclusions(), |it| &it.exclusions);
+        (schedule.derive_leader(term, inherited) == schedule.get_leader(term))
+            .then(|| pacemaker.propose_exclusions(inherited, term))
+    }
+
+    /// Whether the exclusions of `block` name the elected leader, and follow from those of `parent`.
+    /// Waits until the peers' reports justify each change.
+    ///
+    /// A voter that lacks the body of `parent` cannot check the changes. More than a third of the
+    /// operators are honest and have it, unless they lost their journals, so every quorum checks them.
+    pub async fn verify_exclusions(&self, block: &Block, parent: Option<&Block>) -> bool {
+        let (term, child) = (get_term(View::new(block.header.view)), &block.exclusions);
+        let count = self.scheme.participants().len();
+        let anchor_exclusions = Exclusions::default();
+        let inherited = parent.map(|parent| &parent.exclusions);
+        let inherited = inherited.or((block.header.parent_view == 0).then_some(&anchor_exclusions));
+        let names_leader = {
+            let schedule = &self.pacemaker.lock().schedule;
+            schedule.derive_leader(term, child) == schedule.get_leader(term)
+        };
+        if !names_leader || !child.is_well_formed(term, count) {
+            return false;
+        }
+        let Some(inherited) = inherited else { return true };
+        if inherited.build_child(term, child.get_target(), count) != *child {
+            return false;
+        }
+        while !self.pacemaker.lock().supports_exclusions(inherited, child, Instant::now()) {
+            runtime::sleep(SUPPORT_POLL_INTERVAL).await;
+        }
+        true
     }
 
     pub fn record_activity(&self, activity: &Activity, blocks: &BlockStore) {
@@ -81,13 +162,16 @@ impl Leaders {
             }
             _ => return,
         };
+        let block = payload.and_then(|digest| blocks.get_block(BlockId::new(view, digest)));
+        if let (Activity::Finalization(_), Some(block)) = (activity, &block) {
+            self.record_final_block(block);
+        }
         let mut pacemaker = self.pacemaker.lock();
         let next_view = payload.map_or(view.next_term_start(TERM_LENGTH), |_| view.next());
         match payload {
             // A finalization repeats what the certification said, unless this node is behind.
             Some(_) if next_view <= *self.current_view.borrow() => {}
-            Some(digest) => {
-                let block = blocks.get_block(BlockId::new(view, digest));
+            Some(_) => {
                 // The leader gets the benefit of the doubt for a block that has not arrived.
                 match block.map_or(1, |block| block.count_operations()) {
                     0 => {}
@@ -121,11 +205,11 @@ impl Leaders {
         let view = *self.current_view.borrow();
         let pacemaker = self.pacemaker.lock();
         let own_index = self.scheme.me().map(|membership| membership.index());
-        list_term_starts(view)
-            .take(self.scheme.participants().len())
-            .filter(|view| !pacemaker.should_skip(get_term(*view)))
-            .take(2)
-            .map(|view| self.elect(view))
+        let terms = (get_term(view)..).take(self.scheme.participants().len());
+        let terms = terms.filter(|term| !pacemaker.should_skip(*term)).take(2);
+        BTreeSet::from_iter(terms.map(|term| pacemaker.schedule.get_leader(term)))
+            .into_iter()
+            .map(Participant::from_usize)
             .filter(|leader| Some(*leader) != own_index)
             .filter_map(|leader| self.scheme.participants().key(leader).cloned())
             .collect()
@@ -135,7 +219,7 @@ impl Leaders {
         self.pacemaker.lock().trusts_predecessor(get_term(view))
     }
 
-    pub fn elect(&self, view: View) -> Participant {
-        self.elector.elect(Round::new(self.epoch, view), ())
+    pub fn get_leader(&self, view: View) -> Participant {
+        Participant::from_usize(self.pacemaker.lock().schedule.get_leader(get_term(view)))
     }
 }

@@ -9,6 +9,7 @@ use tovana_protocol::{
 
 use super::Block;
 use super::block::MAX_BLOCK_BYTES;
+use super::exclusions::Exclusions;
 use crate::mempool::Batch;
 use crate::segment::{BatchPosition, HashedSegment};
 
@@ -18,6 +19,7 @@ pub struct Manifest {
     epoch_height: u64,
     pub batch_digests: Vec<Digest>,
     segments: Vec<SegmentManifest>,
+    exclusions: Exclusions,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -59,6 +61,7 @@ impl Manifest {
             epoch_height,
             batch_digests,
             segments,
+            exclusions: block.exclusions.clone(),
         })
     }
 
@@ -75,7 +78,7 @@ impl Manifest {
             Some(segment)
         };
         let segments = self.segments.into_iter().map(rebuild_segment).collect::<Option<_>>()?;
-        Block::assemble(self.header, self.epoch_height, segments)
+        Block::assemble(self.header, self.epoch_height, segments, self.exclusions)
     }
 }
 
@@ -161,7 +164,8 @@ mod tests {
         hashed.batch_positions = indexes.map(|index| index.map(locate)).into();
         let segments = vec![HashedSegment::new(Segment::Import(BaseHeight(1))), hashed.into()];
         let header = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
-        let block = Block::new(header, 5, segments).unwrap();
+        let exclusions = Exclusions::default().build_child(1, [2].into_iter().collect(), 4);
+        let block = Block::new(header, 5, segments, exclusions).unwrap();
 
         let (encoded, batches) =
             (encode(&Manifest::describe_block(&block, |_| true).unwrap()), [batch]);

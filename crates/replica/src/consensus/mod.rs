@@ -20,6 +20,7 @@ mod deadlines;
 mod delivery;
 mod duplicates;
 mod equivocations;
+mod exclusions;
 mod finalizations;
 mod gossip;
 pub mod guard;
@@ -35,6 +36,7 @@ mod pacemaker;
 mod pacing;
 mod participation;
 mod recovery;
+mod schedule;
 mod session;
 mod shards;
 #[cfg(test)]

@@ -6,28 +6,34 @@ use std::time::Duration;
 
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
-use commonware_p2p::AddressableManager;
 use commonware_p2p::authenticated::lookup::{self, Oracle};
 use commonware_p2p::utils::mux::{self, MuxHandle, Muxer, SubReceiver, SubSender};
+use commonware_p2p::{AddressableManager, AddressableTrackedPeers};
 use commonware_runtime::{Quota, Spawner, Supervisor};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::Map;
 use commonware_utils::{NZU32, NZUsize};
+use rand::RngExt as _;
 use tovana_protocol::{MAX_OPERATORS, get_consensus_namespace};
 
 use super::block::MAX_BLOCK_BYTES;
 use super::context::Context;
-use super::convert::{to_private_key, to_public_key};
+use super::convert::{to_address, to_private_key, to_public_key};
 use super::handshake::SystemClockHandshake;
 use super::{Operator, gossip};
 use crate::Failure;
-use crate::runtime;
+use crate::runtime::{self, Instant};
 
 /// The committee, and candidates that connect ahead of their epoch.
 const MAX_PEERS: usize = MAX_OPERATORS + 16;
 /// A block and its framing.
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 4_096;
+/// Two peers that dial each other at once refuse both connections, and across regions they do so
+/// again and again. So an operator dials the peers with lower keys only during this time after its
+/// start, and then once in each [`MUTUAL_DIALING_PERIOD`], for those that cannot reach it.
+const MUTUAL_DIALING_TIME: Duration = Duration::from_millis(600);
+const MUTUAL_DIALING_PERIOD: Duration = Duration::from_secs(10);
 
 pub type Sender = lookup::Sender<PublicKey, Context>;
 pub type Channel = (SubSender<Sender>, SubReceiver<PublicKey>);
@@ -116,7 +122,7 @@ fn build_config(
         bypass_ip_check: true,
         tracked_peer_sets: NZUsize!(1),
         // A restarted operator must reconnect at once, also when all of them share one address.
-        dial_frequency: Duration::from_millis(25),
+        dial_frequency: Duration::from_millis(5),
         peer_connection_cooldown: Duration::from_millis(500),
         dial_timeout: Duration::from_secs(3),
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(256)),
@@ -130,6 +136,7 @@ fn build_config(
 /// Keeps the set of permitted peers equal to the directory, with the committee first.
 async fn track_peers(operator: &Operator, mut oracle: Oracle<PublicKey>) {
     let mut directory = operator.peers.watch_directory();
+    let (mut dials_all, mut phase_end) = (true, Instant::now() + MUTUAL_DIALING_TIME);
     for index in 0.. {
         let view = operator.chain.get_view();
         let mut peers = directory.borrow_and_update().clone();
@@ -141,12 +148,22 @@ async fn track_peers(operator: &Operator, mut oracle: Oracle<PublicKey>) {
         // The set includes this node, which never dials itself.
         let own_address = SocketAddr::from(([127, 0, 0, 1], 0)).into();
         let own = to_public_key(&operator.address).map(|key| (key, own_address));
-        oracle.track(index, Map::from_iter_dedup(own.into_iter().chain(addresses).take(MAX_PEERS)));
+        let (dialed, accepted): (Vec<_>, Vec<_>) =
+            (own.into_iter().chain(addresses).take(MAX_PEERS))
+                .partition(|(key, _)| dials_all || to_address(key) >= operator.address);
+        let [dialed, accepted] = [dialed, accepted].map(Map::from_iter_dedup);
+        oracle.track(index, AddressableTrackedPeers::new(dialed, accepted));
         let epoch = view.epoch;
         drop(view);
         runtime::select! {
             Ok(()) = directory.changed() => {}
             _ = operator.chain.wait_for_view(|next| next.epoch > epoch) => {}
+            () = runtime::sleep_until(phase_end) => {
+                dials_all = !dials_all;
+                let duration = if dials_all { MUTUAL_DIALING_TIME } else { MUTUAL_DIALING_PERIOD };
+                // Operators that started together would otherwise stay in phase.
+                phase_end = Instant::now() + duration.mul_f64(runtime::get_rng().random_range(1.0..1.5));
+            }
         }
     }
 }

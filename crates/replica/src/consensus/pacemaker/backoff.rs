@@ -34,13 +34,10 @@ impl Backoff {
         }
     }
 
-    /// Returns whether the timeouts have doubled again. Faulty leaders that follow each other can
-    /// explain one doubling.
-    pub fn record_timeout(&mut self, now: Instant) -> bool {
+    pub fn record_timeout(&mut self, now: Instant) {
         self.timeout_count = (self.timeout_count + 1) % TIMEOUTS_PER_DOUBLING;
         if self.timeout_count == 0 {
             (self.slowdown, self.last_change) = (MAX_SLOWDOWN.min(2 * self.slowdown), now);
         }
-        self.timeout_count == 0 && self.slowdown > 2
     }
 }

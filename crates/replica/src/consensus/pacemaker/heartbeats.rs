@@ -32,6 +32,10 @@ impl Heartbeats {
         }
     }
 
+    pub fn list_offline(&self) -> impl Iterator<Item = usize> {
+        self.offline_operators.iter().copied()
+    }
+
     pub fn is_offline(&self, operator: usize) -> bool {
         self.offline_operators.contains(&operator)
     }

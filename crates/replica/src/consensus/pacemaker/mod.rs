@@ -4,17 +4,19 @@
 //!   them out of its proposals, or that gets none certified. That covers slow leaders, and those
 //!   whose blocks are empty or nearly so.
 //! - **Agreement.** A term is over once more than a third object to it, so one of them is honest.
-//! - **Suspension.** A leader whose term failed under load is skipped for some turns. See [`suspensions`].
 //! - **Heartbeats.** A leader that sends none is skipped without a timeout.
+//! - **Exclusion.** This node suspects offline operators, and for some turns those whose term failed
+//!   under load. An operator that a quorum suspects leaves the schedule. See [`suspicions`].
 //! - **Backoff.** When most terms time out, the timeouts are too short for the load or the network.
 //!   They double, and shrink again after a term that the shorter ones would have allowed. They
 //!   also follow this node's own disk, whose speed it knows before any term fails.
 
 mod backoff;
 mod heartbeats;
+mod penalties;
 #[cfg(test)]
 mod schedules;
-mod suspensions;
+mod suspicions;
 #[cfg(test)]
 mod tests;
 
@@ -25,10 +27,13 @@ use std::time::Duration;
 use self::backoff::{Backoff, MAX_SLOWDOWN};
 pub use self::heartbeats::HEARTBEAT_INTERVAL;
 use self::heartbeats::{HEARTBEAT_TIMEOUT, Heartbeats};
-use self::suspensions::Suspensions;
+use self::penalties::Penalties;
+use self::suspicions::{SUPPORT_LIFETIME, Suspicions};
+use super::exclusions::{Exclusions, OperatorSet, count_tolerated_faults};
+use super::schedule::Schedule;
 use crate::runtime::Instant;
 
-/// Objections to suspended leaders go out this many terms ahead, so that skipping waits for none.
+/// Objections to offline leaders go out this many terms ahead, so that skipping waits for none.
 pub const MAX_LISTED_OBJECTIONS: usize = 8;
 /// A term that fails longer than this after the last operations has harmed nobody.
 const LOAD_MEMORY: Duration = Duration::from_secs(3);
@@ -90,8 +95,7 @@ impl Term {
 
 #[derive(Debug)]
 pub struct Pacemaker {
-    /// The leader of each term of a turn.
-    leaders: Vec<usize>,
+    pub schedule: Schedule,
     own_index: usize,
     /// Half of `operation_timeout_ms`: a round trip to the leader, and a little more.
     base_timeout: Duration,
@@ -102,7 +106,8 @@ pub struct Pacemaker {
     samples: VecDeque<Sample>,
     median: Sample,
     last_operations: Option<Instant>,
-    suspensions: Suspensions,
+    penalties: Penalties,
+    suspicions: Suspicions,
     last_own_failure: Option<u64>,
     heartbeats: Heartbeats,
     backoff: Backoff,
@@ -112,7 +117,7 @@ pub struct Pacemaker {
 
 impl Pacemaker {
     pub fn new(
-        leaders: Vec<usize>,
+        owners: Vec<usize>,
         own_index: usize,
         operation_timeout: Duration,
         now: Instant,
@@ -125,13 +130,14 @@ impl Pacemaker {
             objections: BTreeMap::new(),
             samples: vec![median; SAMPLE_COUNT].into(),
             median,
-            suspensions: Suspensions::new(leaders.len() as u64),
+            penalties: Penalties::new(owners.len()),
+            suspicions: Suspicions::new(owners.len()),
             last_operations: None,
             last_own_failure: None,
-            heartbeats: Heartbeats::new(leaders.len(), now),
+            heartbeats: Heartbeats::new(owners.len(), now),
             backoff: Backoff::new(now),
             min_slowdown: 1,
-            leaders,
+            schedule: Schedule::new(owners),
         }
     }
 
@@ -145,9 +151,35 @@ impl Pacemaker {
         self.min_slowdown = (ratio.ceil() as u32).clamp(1, MAX_SLOWDOWN);
     }
 
-    /// Whether the leader of `term` is suspended or offline.
+    /// Whether the leader of `term` is offline, and not yet excluded.
     pub fn should_skip(&self, term: u64) -> bool {
-        self.suspensions.is_suspended(term) || self.heartbeats.is_offline(self.get_leader(term))
+        self.heartbeats.is_offline(self.schedule.get_leader(term))
+    }
+
+    /// Lists at most as many operators as can be excluded: the offline ones, and then those with
+    /// the longest penalties.
+    pub fn list_suspects(&self) -> OperatorSet {
+        let penalized = self.penalties.list_penalized(self.term.index);
+        let online = penalized.filter(|operator| !self.heartbeats.is_offline(*operator));
+        self.heartbeats.list_offline().chain(online).take(self.count_tolerated_faults()).collect()
+    }
+
+    /// Returns the exclusions of this node's block in `term`, whose parent has `parent`.
+    pub fn propose_exclusions(&self, parent: &Exclusions, term: u64) -> Exclusions {
+        let is_online = |operator| !self.heartbeats.is_offline(operator);
+        let target = self.suspicions.choose_target(parent.get_target(), is_online);
+        parent.build_child(term, target, self.schedule.count_operators())
+    }
+
+    /// Whether recent reports justify the changes from `parent` to `child`.
+    pub fn supports_exclusions(
+        &self,
+        parent: &Exclusions,
+        child: &Exclusions,
+        now: Instant,
+    ) -> bool {
+        let is_recent = |time| now <= time + SUPPORT_LIFETIME * self.get_slowdown();
+        self.suspicions.is_supported(parent.get_target(), child.get_target(), is_recent)
     }
 
     /// Whether this node may vote for its first proposal of `term` before the parent is certified.
@@ -155,9 +187,9 @@ impl Pacemaker {
     /// A sole operator's early vote would notarize the block, so after one uncertified view it would
     /// build every later term on that view.
     pub fn trusts_predecessor(&self, term: u64) -> bool {
-        let distrust_terms = DISTRUST_TURNS * self.leaders.len() as u64;
-        self.leaders.len() > 1
-            && !self.suspensions.has_failed(term.saturating_sub(1))
+        let distrust_terms = DISTRUST_TURNS * self.schedule.count_operators() as u64;
+        self.schedule.count_operators() > 1
+            && !self.has_leader_failed(term.saturating_sub(1))
             && self.last_own_failure.is_none_or(|failure| term > failure + distrust_terms)
     }
 
@@ -166,7 +198,6 @@ impl Pacemaker {
             return;
         }
         if !self.term.has_failed {
-            self.suspensions.record_success(self.term.index);
             let interval =
                 self.term.max_finalization_interval.max(now - self.term.last_finalization);
             self.backoff.record_success(interval.div_duration_f64(2 * self.base_timeout), now);
@@ -204,9 +235,14 @@ impl Pacemaker {
         terms.iter().for_each(|term| self.record_objection(*term, operator));
     }
 
+    pub fn record_suspects(&mut self, operator: usize, suspects: OperatorSet, now: Instant) {
+        self.suspicions.record_report(operator, suspects, now);
+    }
+
     pub fn detect_offline_operators(&mut self, now: Instant) {
         self.heartbeats.record_arrival(self.own_index, now);
         self.heartbeats.detect_offline(HEARTBEAT_TIMEOUT * self.backoff.get_slowdown(), now);
+        self.record_suspects(self.own_index, self.list_suspects(), now);
     }
 
     pub fn record_own_objection(&mut self, term: u64) {
@@ -222,7 +258,7 @@ impl Pacemaker {
     pub fn is_term_over(&self) -> bool {
         let objectors = self.objections.get(&self.term.index).into_iter().flatten();
         let other_count = objectors.filter(|operator| **operator != self.own_index).count();
-        other_count + usize::from(self.is_opposed(self.term.index)) > (self.leaders.len() - 1) / 3
+        other_count + usize::from(self.is_opposed(self.term.index)) > self.count_tolerated_faults()
     }
 
     pub fn record_finalization(&mut self, now: Instant) {
@@ -240,23 +276,23 @@ impl Pacemaker {
         // Only a term that used up the present timeouts, with a leader that usually completes
         // its terms, is evidence that they are too short.
         let slowdown = self.get_slowdown();
-        let is_timeout = now >= self.term.start + self.base_timeout * slowdown
-            && !self.suspensions.has_failed(term);
+        let is_timeout =
+            now >= self.term.start + self.base_timeout * slowdown && !self.has_leader_failed(term);
         if self.last_operations.is_some_and(|time| now < time + LOAD_MEMORY * slowdown) {
-            if self.get_leader(term) == self.own_index {
+            if self.schedule.get_leader(term) == self.own_index {
                 self.last_own_failure = Some(term);
             } else {
-                self.suspensions.record_failure(term);
+                self.penalties.record_failure(self.schedule.get_leader(term), term);
             }
         }
-        if is_timeout && self.backoff.record_timeout(now) {
-            self.suspensions.lift_first_suspensions();
+        if is_timeout {
+            self.backoff.record_timeout(now);
         }
     }
 
     pub fn check_deadline(&self, now: Instant) -> Deadline {
         let term = &self.term;
-        if self.get_leader(term.index) == self.own_index || self.is_opposed(term.index) {
+        if self.schedule.get_leader(term.index) == self.own_index || self.is_opposed(term.index) {
             return Deadline { term: term.index, ..Deadline::default() };
         }
         let timeout = self.base_timeout.max(3 * self.median.interval) * self.get_slowdown();
@@ -274,8 +310,14 @@ impl Pacemaker {
         }
     }
 
-    fn get_leader(&self, term: u64) -> usize {
-        self.leaders[(term % self.leaders.len() as u64) as usize]
+    fn count_tolerated_faults(&self) -> usize {
+        count_tolerated_faults(self.schedule.count_operators())
+    }
+
+    /// Holds for at most a third of the operators, so the timeouts still grow if every term fails.
+    fn has_leader_failed(&self, term: u64) -> bool {
+        let mut failed = self.penalties.list_failed(term).take(self.count_tolerated_faults());
+        failed.any(|operator| operator == self.schedule.get_leader(term))
     }
 
     fn is_opposed(&self, term: u64) -> bool {

@@ -1,7 +1,8 @@
 //! Seeded schedules of a whole committee's pacemakers, at the granularity of terms.
 //!
 //! At first delays are arbitrary, and nodes miss terms or restart, so their records disagree. Then
-//! the network stabilizes at some delay. The faulty operators vote as suits them throughout.
+//! the network stabilizes at some delay. The faulty operators vote as suits them throughout, suspect
+//! correct operators, and make every change of the exclusions that suits them and gets a quorum.
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -11,9 +12,10 @@ use super::backoff::HALVING_INTERVAL;
 use super::*;
 
 const OPERATION_TIMEOUT: Duration = Duration::from_millis(400);
+const ENGINE_TIMEOUT: Duration = Duration::from_millis(1_300);
 const TICK: Duration = Duration::from_millis(50);
 const BLOCKS_PER_TERM: u32 = 8;
-/// Three times the longest suspension, and a margin.
+/// The longest penalty, and time for the timeouts to adapt.
 const RECOVERY_TURNS: u64 = 52;
 const CHECKED_TURNS: u64 = 4;
 
@@ -24,6 +26,8 @@ struct Committee {
     fault_probability: f64,
     /// Whether the faulty operators have stopped sending heartbeats.
     have_crashed: bool,
+    /// What the final blocks say, which a node that missed them does not know.
+    schedule: Schedule,
     term: u64,
     now: Instant,
     random: Random,
@@ -40,6 +44,7 @@ impl Committee {
                 .collect(),
             fault_probability: *[0.0, 0.5, 1.0].choose(&mut random).unwrap(),
             have_crashed: false,
+            schedule: Schedule::new((0..count).collect()),
             term: 0,
             now,
             random,
@@ -57,10 +62,51 @@ impl Committee {
             senders.iter().for_each(|sender| node.heartbeats.record_arrival(*sender, self.now));
             node.detect_offline_operators(self.now);
         }
+        let victims = self.list_victims();
+        for sender in senders {
+            let suspects =
+                self.pacemakers[sender].as_ref().map_or(victims, Pacemaker::list_suspects);
+            for node in self.pacemakers.iter_mut().flatten() {
+                node.record_suspects(sender, suspects, self.now);
+            }
+        }
+    }
+
+    fn list_victims(&self) -> OperatorSet {
+        (0..self.pacemakers.len()).filter(|index| self.pacemakers[*index].is_some()).collect()
+    }
+
+    fn get_leader(&self) -> usize {
+        self.schedule.derive_leader(self.term, self.schedule.get_final_exclusions())
+    }
+
+    /// Returns the exclusions of the current term's blocks.
+    fn propose_exclusions(&self) -> Exclusions {
+        let (parent, count) = (self.schedule.get_final_exclusions(), self.pacemakers.len());
+        let count_supporters = |child: &Exclusions| {
+            let nodes = self.pacemakers.iter().flatten();
+            nodes.filter(|node| node.supports_exclusions(parent, child, self.now)).count()
+        };
+        if let Some(leader) = &self.pacemakers[self.get_leader()] {
+            let child = leader.propose_exclusions(parent, self.term);
+            assert_eq!(count_supporters(&child), count - self.count_faults());
+            return child;
+        }
+        let build_child = |target| parent.build_child(self.term, target, count);
+        let (victims, mut target) = (self.list_victims(), parent.get_target());
+        for operator in 0..count {
+            let is_listed =
+                |it: &usize| if *it == operator { victims } else { target }.contains(*it);
+            let candidate = (0..count).filter(is_listed).collect();
+            if count_supporters(&build_child(candidate)) >= count - 2 * self.count_faults() {
+                target = candidate;
+            }
+        }
+        build_child(target)
     }
 
     fn is_leader_correct(&self) -> bool {
-        self.pacemakers[self.term as usize % self.pacemakers.len()].is_some()
+        self.pacemakers[self.get_leader()].is_some()
     }
 
     fn get_max_slowdown(&self) -> u32 {
@@ -72,7 +118,7 @@ impl Committee {
     fn run_term(&mut self, delay: Duration, miss_probability: f64) -> bool {
         self.exchange_heartbeats();
         self.term += 1;
-        let term = self.term;
+        let (term, leader, exclusions) = (self.term, self.get_leader(), self.propose_exclusions());
         let is_faulty = self.random.random_bool(self.fault_probability);
         let is_stalled = is_faulty && !self.is_leader_correct();
         let tolerated_count = if is_faulty && !self.have_crashed { 0 } else { self.count_faults() };
@@ -83,12 +129,19 @@ impl Committee {
             .partition(|_| self.random.random_bool(miss_probability));
         present.iter_mut().for_each(|node| node.enter_term(term, self.now));
 
+        // A node with another leader casts no vote.
+        let dissenters = present.iter().filter(|node| node.schedule.get_leader(term) != leader);
+        let is_stalled = is_stalled || dissenters.count() > tolerated_count;
         let (start, mut objection_count) = (self.now, absent.len());
         while objection_count <= tolerated_count && (is_stalled || self.now < start + delay) {
             let objects = |node: &Pacemaker| {
                 node.is_opposed(term) || node.check_deadline(self.now).waiting_limit.is_some()
             };
             objection_count = absent.len() + present.iter().filter(|node| objects(node)).count();
+            // The engine's own timeout ends a term whose leader this node takes for itself.
+            if self.now > start + ENGINE_TIMEOUT * MAX_SLOWDOWN {
+                objection_count = usize::MAX;
+            }
             self.now += TICK;
         }
         if objection_count > tolerated_count {
@@ -101,8 +154,10 @@ impl Committee {
             for node in &mut present {
                 node.record_operations(term, 1, self.now);
                 node.record_finalization(self.now);
+                node.schedule.record_final_block(term, &exclusions);
             }
         }
+        self.schedule.record_final_block(term, &exclusions);
         true
     }
 
@@ -114,23 +169,27 @@ impl Committee {
         }
     }
 
-    fn check_suspensions(&self, coverage: &Coverage) {
-        let count = self.pacemakers.len() as u64;
+    fn list_excluded(&self) -> Vec<usize> {
+        self.schedule.get_final_exclusions().list_excluded(self.term).list_members().collect()
+    }
+
+    fn excludes_correct_operator(&self) -> bool {
+        self.list_excluded().iter().any(|operator| self.pacemakers[*operator].is_some())
+    }
+
+    fn check_exclusions(&self, coverage: &Coverage) {
+        assert!(self.list_excluded().len() <= self.count_faults());
         for (index, node) in self.pacemakers.iter().enumerate() {
-            let Some(node) = node else { continue };
-            let terms = (self.term + 1..=self.term + count).filter(|term| node.should_skip(*term));
-            let leaders: Vec<_> = terms.map(|term| (term % count) as usize).collect();
-            assert!(2 * leaders.len() < self.pacemakers.len() && !leaders.contains(&index));
-            let suspends_correct = leaders.iter().any(|leader| self.pacemakers[*leader].is_some());
-            coverage.record_case_if(suspends_correct, "correct leader suspended");
-            coverage.record_case_if(node.get_slowdown() == MAX_SLOWDOWN, "longest timeouts");
+            assert!(node.as_ref().is_none_or(|node| !node.list_suspects().contains(index)));
         }
+        coverage.record_case_if(self.excludes_correct_operator(), "correct leader excluded");
+        coverage.record_case_if(self.get_max_slowdown() == MAX_SLOWDOWN, "longest timeouts");
     }
 }
 
 #[test]
 fn every_correct_leader_completes_its_terms_once_the_network_is_stable() {
-    let cases = ["correct leader suspended", "longest timeouts"];
+    let cases = ["correct leader excluded", "longest timeouts"];
     run_schedules(200..=2_000, &cases, |random, coverage| {
         let mut committee = Committee::new(random);
         let count = committee.pacemakers.len() as u64;
@@ -142,7 +201,7 @@ fn every_correct_leader_completes_its_terms_once_the_network_is_stable() {
             if committee.random.random_bool(miss_probability) {
                 committee.restart_node();
             }
-            committee.check_suspensions(coverage);
+            committee.check_exclusions(coverage);
         }
 
         let delay = TICK * *[1, 4, 12, 60].choose(&mut committee.random).unwrap();
@@ -154,6 +213,7 @@ fn every_correct_leader_completes_its_terms_once_the_network_is_stable() {
                 "term {} failed at delay {delay:?}",
                 committee.term
             );
+            assert!(index < RECOVERY_TURNS * count || !committee.excludes_correct_operator());
         }
     });
 }
@@ -185,5 +245,7 @@ fn crashed_leaders_neither_cost_nor_raise_the_timeouts() {
             let (now, slowdown) = run_checked_term(6 * TICK);
             assert!(now < recovery || slowdown == 1, "slowdown is still {slowdown}");
         }
+        assert_eq!(committee.list_excluded().len(), committee.count_faults());
+        assert!(!committee.excludes_correct_operator());
     });
 }

@@ -33,6 +33,16 @@ impl Fixture {
         }
     }
 
+    fn list_suspects(&self) -> Vec<usize> {
+        self.pacemaker.list_suspects().list_members().collect()
+    }
+
+    fn report_suspects(&mut self, reporters: Range<usize>, suspects: &[usize]) {
+        for reporter in reporters {
+            self.pacemaker.record_suspects(reporter, suspects.iter().copied().collect(), self.now);
+        }
+    }
+
     fn check_after(&self, delay: Duration) -> Deadline {
         self.pacemaker.check_deadline(self.now + delay)
     }
@@ -64,8 +74,8 @@ fn only_a_busy_leader_may_leave_operations_out() {
 #[test]
 fn a_term_is_over_only_when_more_than_a_third_object() {
     let mut fixture = Fixture::new();
-    fixture.fail_term(1);
     fixture.enter_term(7);
+    fixture.pacemaker.record_own_objection(8);
     assert_eq!(fixture.pacemaker.list_own_objections(), [8]);
     fixture.pacemaker.record_objection(8, 2);
     fixture.enter_term(8);
@@ -78,19 +88,56 @@ fn a_term_is_over_only_when_more_than_a_third_object() {
 }
 
 #[test]
-fn failing_neighbours_are_tried_ever_more_rarely_and_in_different_turns() {
-    let mut fixture = Fixture::new();
-    let mut trials = [Vec::new(), Vec::new()];
-    for term in 1..7 * 40 {
-        let Some(turns) = trials.get_mut(((term + 6) % 7) as usize) else {
-            fixture.enter_term(term);
-            continue;
-        };
-        turns.extend((!fixture.pacemaker.should_skip(term)).then_some(term / 7));
+fn a_penalty_doubles_with_each_failure_until_it_is_forgotten() {
+    let (mut fixture, mut term) = (Fixture::new(), 1);
+    for (pause_turns, expected_turns) in [(0, 4), (0, 8), (1, 16), (31, 32), (0, 32), (32, 4)] {
+        term += 7 * pause_turns;
         fixture.fail_term(term);
+        let first_term = term;
+        while fixture.list_suspects() == [1] {
+            term += 7;
+            fixture.enter_term(term);
+        }
+        assert_eq!((term - first_term) / 7, expected_turns);
     }
-    assert_eq!(trials, [[0, 3, 7, 15, 31], [0, 2, 6, 14, 30]]);
-    assert_eq!(fixture.pacemaker.get_slowdown(), 1);
+}
+
+#[test]
+fn offline_operators_and_long_penalties_come_first_among_the_suspects() {
+    let mut fixture = Fixture::new();
+    [1, 8, 9, 10].into_iter().for_each(|term| fixture.fail_term(term));
+    assert_eq!(fixture.list_suspects(), [1, 3]);
+    (1..6).for_each(|operator| fixture.pacemaker.record_heartbeat(operator, &[], fixture.now));
+    fixture.pacemaker.detect_offline_operators(fixture.now);
+    assert_eq!(fixture.list_suspects(), [1, 6]);
+}
+
+#[test]
+fn a_leader_changes_an_exclusion_with_a_quorum_and_a_voter_accepts_over_a_third() {
+    let none = Exclusions::default();
+    let excluded = none.build_child(1, [6].into_iter().collect(), 7);
+    let restored = excluded.build_child(1, OperatorSet::default(), 7);
+    for (parent, child, suspects) in [(&none, &excluded, &[6][..]), (&excluded, &restored, &[])] {
+        for reporter_count in 0..7 {
+            let mut fixture = Fixture::new();
+            fixture.report_suspects(0..reporter_count, suspects);
+            let Fixture { pacemaker, now } = fixture;
+            let expected = if reporter_count >= 5 { child } else { parent };
+            assert_eq!(pacemaker.propose_exclusions(parent, 1), *expected);
+            assert_eq!(pacemaker.supports_exclusions(parent, child, now), reporter_count >= 3);
+        }
+    }
+}
+
+#[test]
+fn a_withdrawn_report_supports_a_change_only_briefly() {
+    let (mut fixture, none) = (Fixture::new(), Exclusions::default());
+    fixture.report_suspects(0..5, &[6]);
+    let excluded = fixture.pacemaker.propose_exclusions(&none, 1);
+    fixture.report_suspects(0..5, &[]);
+    assert_eq!(fixture.pacemaker.propose_exclusions(&none, 1), none);
+    let supports = |age| fixture.pacemaker.supports_exclusions(&none, &excluded, fixture.now + age);
+    assert_eq!([SUPPORT_LIFETIME, 2 * SUPPORT_LIFETIME].map(supports), [true, false]);
 }
 
 #[test]
@@ -116,24 +163,12 @@ fn a_heartbeat_withdraws_objections_only_to_future_terms() {
 }
 
 #[test]
-fn only_a_second_doubling_lifts_suspensions() {
-    let now = Instant::now();
-    let mut fixture =
-        Fixture { pacemaker: Pacemaker::new((0..40).collect(), 0, 2 * TIMEOUT, now), now };
-    for (terms, slowdown, is_skipped) in [(1..=6, 2, true), (7..=12, 4, false)] {
-        terms.for_each(|term| fixture.fail_term(term));
-        assert_eq!(fixture.pacemaker.get_slowdown(), slowdown);
-        assert_eq!(fixture.pacemaker.should_skip(41), is_skipped);
-    }
-}
-
-#[test]
-fn a_failure_without_load_suspends_nobody() {
+fn a_failure_without_load_penalizes_nobody() {
     let mut fixture = Fixture::new();
     fixture.certify_blocks(1, TIMEOUT, 1);
     fixture.enter_term(2);
     fixture.pacemaker.record_nullification(2, fixture.now + LOAD_MEMORY);
-    assert!(!fixture.pacemaker.should_skip(9));
+    assert!(fixture.list_suspects().is_empty());
 }
 
 #[test]
@@ -150,7 +185,7 @@ fn timeouts_grow_while_every_term_fails_and_shrink_afterwards() {
     let mut fixture = Fixture::new();
     for term in 1..100 {
         fixture.fail_term(term);
-        assert!((1..=7).filter(|offset| fixture.pacemaker.should_skip(term + offset)).count() <= 3);
+        assert!(fixture.list_suspects().len() <= 2);
     }
     assert_eq!(fixture.pacemaker.get_slowdown(), MAX_SLOWDOWN);
     // A block every 3 s needs timeouts of more than 4 times 400 ms.

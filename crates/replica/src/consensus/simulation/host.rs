@@ -14,17 +14,18 @@ use tokio::sync::watch;
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::{Segment, merkle};
 
-use super::{FAULTY_HOST, Fixture};
+use super::Fixture;
 use crate::runtime::simulated::{Process, World};
 use crate::store::{HeaderRecord, Log};
 use crate::{Block, Config, ConsensusConfig, Interceptor, Peer, Replica, Tuning, runtime, sync};
 
 pub struct Host {
     index: u16,
+    operator_count: u16,
     directory: TempDir,
     max_sync_duration: Duration,
-    /// A faulty host then votes to notarize, but not to finalize.
-    pub holds_verdicts: watch::Sender<bool>,
+    pub tuning: Tuning,
+    pub interceptor: Option<Arc<dyn Interceptor>>,
     pub running: Option<RunningReplica>,
 }
 
@@ -37,25 +38,28 @@ pub struct RunningReplica {
 }
 
 /// Withholds, delays or corrupts some of its proposals, and inverts some of its verdicts.
-struct FaultyOperator {
-    holds_verdicts: watch::Receiver<bool>,
+pub struct FaultyOperator {
+    /// It then votes to notarize, but not to finalize.
+    pub holds_verdicts: watch::Receiver<bool>,
 }
 
 impl Host {
-    pub fn new(index: u16, max_sync_duration: Duration) -> Self {
+    pub fn new(index: u16, operator_count: u16, max_sync_duration: Duration) -> Self {
         let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         Self {
             index,
+            operator_count,
             directory,
             max_sync_duration,
-            holds_verdicts: watch::Sender::default(),
+            tuning: Tuning::default(),
+            interceptor: None,
             running: None,
         }
     }
 
-    /// A host above the faulty one is its twin, which has the same key.
+    /// A host above the last operator is its twin, which has the same key.
     pub fn get_actor(&self) -> Actor {
-        Actor::Operator(self.index.min(FAULTY_HOST).into())
+        Actor::Operator(self.index.min(self.operator_count - 1).into())
     }
 
     pub async fn start_replica(
@@ -75,20 +79,13 @@ impl Host {
             load_genesis_state: Arc::new(move || Ok(state.clone())),
             data_directory: self.directory.path().into(),
             identity_key: key.clone(),
-            peers: watch::channel((0..=FAULTY_HOST).map(describe_peer).collect()).1,
+            peers: watch::channel((0..self.operator_count).map(describe_peer).collect()).1,
             consensus: Some(ConsensusConfig {
                 key,
                 listen_address: ([127, 0, 0, 1], self.index).into(),
-                interceptor: (self.index >= FAULTY_HOST).then(|| {
-                    Arc::new(FaultyOperator { holds_verdicts: self.holds_verdicts.subscribe() })
-                        as _
-                }),
+                interceptor: self.interceptor.clone(),
             }),
-            tuning: Tuning {
-                idle_interval_ms: 100,
-                min_coded_block_bytes: 500,
-                ..Tuning::default()
-            },
+            tuning: self.tuning.clone(),
         };
         let (process, handle) =
             world.start_process(context, self.index, self.max_sync_duration).await;

@@ -5,6 +5,7 @@
 
 mod checks;
 mod host;
+mod regions;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,18 +16,20 @@ use commonware_runtime::{Clock, Runner as _};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::watch;
 use tovana_base::{BaseConfig, BaseNode};
 use tovana_chain::{BaseClient, Follower};
 use tovana_ledger::Queries;
-use tovana_ledger::testkit::{Actor, TestNetwork};
+use tovana_ledger::testkit::{Actor, TestNetwork, USER_COUNT};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Action, Amount, Era, Parameters, Receipt, SignedAction};
 use tovana_simulation::{Coverage, Random, run_schedules};
 
-use self::host::Host;
-use crate::Replica;
+use self::host::{FaultyOperator, Host};
 use crate::runtime::simulated::World;
+use crate::{Replica, Tuning};
 
+const OPERATOR_COUNT: u16 = 4;
 /// The hosts below it are honest.
 const FAULTY_HOST: u16 = 3;
 /// Only host 0 reaches it, and that host reaches no other copy of the faulty operator.
@@ -50,13 +53,18 @@ struct Schedule<'a> {
     coverage: &'a Coverage,
     random: Random,
     hosts: Vec<Host>,
+    holds_faulty_verdicts: watch::Sender<bool>,
     receipts: Arc<Mutex<Vec<Receipt>>>,
 }
 
 impl Fixture {
-    fn start() -> Self {
-        let mut ledger = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
+    fn start(operator_count: u16) -> Self {
+        let mut ledger =
+            TestNetwork::from_era(Era::NEWEST, Parameters::default(), operator_count.into(), 1);
         ledger.fund_genesis();
+        for user in USER_COUNT..operator_count.into() {
+            ledger.deposit(Actor::User(user), Amount(100_000_000));
+        }
         let directory = tempfile::tempdir().unwrap();
         let (runtime, config) =
             (tokio::runtime::Runtime::new().unwrap(), BaseConfig::for_test(Vec::new()));
@@ -77,19 +85,47 @@ impl Fixture {
     }
 
     fn run_schedule(&self, mut random: Random, coverage: &Coverage) -> Vec<Receipt> {
-        let config = (Config::new().with_seed(random.random()))
-            .with_cycle(Duration::from_micros(20))
-            .with_start_time(UNIX_EPOCH + Duration::from_secs(1_800_000_000));
-        Runner::new(config).start(async |context| {
+        build_runner(random.random()).start(async |context| {
             let (world, receipts) = (World::start(&context), Arc::default());
-            world.links.lock().max_latency = Duration::from_millis(random.random_range(1..40));
-            let hosts = (0..=random.random_range(FAULTY_HOST..=TWIN_HOST))
-                .map(|index| Host::new(index, Duration::from_millis(random.random_range(1..40))))
-                .collect();
-            Schedule { context, world, fixture: self, coverage, random, hosts, receipts }
-                .run()
-                .await
+            world.links.lock().max_jitter = Duration::from_millis(random.random_range(1..40));
+            let (holds_faulty_verdicts, holds_verdicts) = watch::channel(false);
+            let faulty_operator = Arc::new(FaultyOperator { holds_verdicts });
+            let last_host = random.random_range(FAULTY_HOST..=TWIN_HOST);
+            let build_host = |index| {
+                let max_sync_duration = Duration::from_millis(random.random_range(1..40));
+                let mut host = Host::new(index, OPERATOR_COUNT, max_sync_duration);
+                host.tuning =
+                    Tuning { idle_interval_ms: 100, min_coded_block_bytes: 500, ..host.tuning };
+                host.interceptor = (index >= FAULTY_HOST).then(|| faulty_operator.clone() as _);
+                host
+            };
+            let hosts = (0..=last_host).map(build_host).collect();
+            Schedule {
+                context,
+                world,
+                fixture: self,
+                coverage,
+                random,
+                hosts,
+                holds_faulty_verdicts,
+                receipts,
+            }
+            .run()
+            .await
         })
+    }
+}
+
+fn build_runner(seed: u64) -> Runner {
+    let config = (Config::new().with_seed(seed))
+        .with_cycle(Duration::from_micros(20))
+        .with_start_time(UNIX_EPOCH + Duration::from_secs(1_800_000_000));
+    Runner::new(config)
+}
+
+fn enable_logging() {
+    if let Ok(filter) = tracing_subscriber::EnvFilter::try_from_default_env() {
+        tracing_subscriber::fmt().with_env_filter(filter).without_time().try_init().ok();
     }
 }
 
@@ -165,7 +201,7 @@ impl Schedule<'_> {
     }
 
     fn hold_faulty_verdicts(&self, is_held: bool) {
-        self.hosts.iter().for_each(|host| host.holds_verdicts.send_modify(|it| *it = is_held));
+        self.holds_faulty_verdicts.send_replace(is_held);
     }
 
     fn restore_links(&self) {
@@ -239,17 +275,15 @@ fn get_nonce(replica: &Replica) -> u64 {
 
 #[test]
 fn votes_are_durable_receipts_survive_and_the_chain_resumes() {
-    if let Ok(filter) = tracing_subscriber::EnvFilter::try_from_default_env() {
-        tracing_subscriber::fmt().with_env_filter(filter).without_time().try_init().ok();
-    }
-    let fixture = Fixture::start();
+    enable_logging();
+    let fixture = Fixture::start(OPERATOR_COUNT);
     let cases = ["every host loses power", "a clock steps", "an operator runs twice"];
     run_schedules(8..=48, &cases, |random, coverage| drop(fixture.run_schedule(random, coverage)));
 }
 
 #[test]
 fn one_seed_gives_the_same_receipts() {
-    let (fixture, coverage) = (Fixture::start(), Coverage::default());
+    let (fixture, coverage) = (Fixture::start(OPERATOR_COUNT), Coverage::default());
     let [first, second] =
         [1; 2].map(|seed| fixture.run_schedule(Random::seed_from_u64(seed), &coverage));
     assert!(first == second, "the receipts, with their timestamps and votes, differ");

@@ -111,6 +111,12 @@ impl Process {
             let (world, inner) = (Arc::clone(&process.world), outer.waker().clone());
             let waker = Waker::from(Arc::new(TaskWaker { world, index, inner }));
             CURRENT_PROCESS.set(Some(Arc::clone(&process)));
+            let _span = tracing::info_span!(
+                "host",
+                index = process.host,
+                time_ms = crate::get_unix_time_ms() % 1_000_000
+            )
+            .entered();
             let result = task.as_mut().poll(&mut std::task::Context::from_waker(&waker));
             CURRENT_PROCESS.set(None);
             result

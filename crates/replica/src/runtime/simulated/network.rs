@@ -27,7 +27,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each pair is a sender and a recipient.
 #[derive(Default)]
 pub struct Links {
-    pub max_latency: Duration,
+    /// The delay of each link that has one.
+    pub latencies: BTreeMap<(u16, u16), Duration>,
+    /// Each message takes up to this much longer.
+    pub max_jitter: Duration,
     /// These drop what is sent. A connection that has lost data is reset once it could deliver again.
     pub cut_streams: BTreeSet<(u16, u16)>,
     pub cut_requests: BTreeSet<(u16, u16)>,
@@ -86,8 +89,10 @@ impl Process {
 }
 
 impl World {
-    fn draw_latency(&self) -> Duration {
-        self.links.lock().max_latency.mul_f64(get_rng().random())
+    fn draw_latency(&self, link: (u16, u16)) -> Duration {
+        let links = self.links.lock();
+        let latency = links.latencies.get(&link).copied().unwrap_or_default();
+        latency + links.max_jitter.mul_f64(get_rng().random())
     }
 
     fn open_pipe(self: &Arc<Self>, link: (u16, u16)) -> (Sink, Stream) {
@@ -121,12 +126,12 @@ pub async fn send_request(request: RequestBuilder) -> reqwest::Result<reqwest::R
     let body = request.body().and_then(reqwest::Body::as_bytes).unwrap_or_default().to_vec();
     let builder = Request::builder().method(request.method()).uri(request.url().as_str());
     let (sender, receiver) = oneshot::channel();
-    sleep(world.draw_latency()).await;
+    sleep(world.draw_latency((process.host, peer))).await;
     let is_cut = world.links.lock().cut_requests.contains(&(process.host, peer));
     let server = world.sockets.lock().servers.get(&peer).filter(|_| !is_cut).cloned();
     server.map(|server| server.send((builder.body(body.into()).unwrap(), sender)).ok());
     let response = timeout(REQUEST_TIMEOUT, receiver).await.ok().and_then(Result::ok);
-    sleep(world.draw_latency()).await;
+    sleep(world.draw_latency((peer, process.host))).await;
     let failure = Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).body(Bytes::new());
     Ok(response.unwrap_or(failure.unwrap()).into())
 }
@@ -161,7 +166,7 @@ impl commonware_runtime::Sink for Sink {
         if self.has_lost_data {
             return is_cut.then_some(()).ok_or(Error::SendFailed);
         }
-        let arrival = Instant::now() + self.world.draw_latency();
+        let arrival = Instant::now() + self.world.draw_latency(self.link);
         self.packets.send((arrival, packet.into())).map_err(|_| Error::SendFailed)
     }
 }

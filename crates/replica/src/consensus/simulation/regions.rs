@@ -1,0 +1,338 @@
+//! Receipt latency across three regions while operators fail, in virtual time.
+//!
+//! Messages take the regions' delays, and computation takes under a millisecond for each job. There
+//! is no watcher, so a receipt counts when the node that took the transfer has committed it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Clock, Runner as _};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use tovana_ledger::testkit::Actor;
+use tovana_protocol::{Action, Address, Amount, Digest, Header, Operation, SignedAction, merkle};
+use tovana_simulation::Random;
+
+use super::host::Host;
+use super::{Fixture, build_runner, enable_logging};
+use crate::runtime::simulated::World;
+use crate::runtime::{self, Instant};
+use crate::{Block, Interceptor, Replica};
+
+const REGION_COUNT: u16 = 3;
+/// One way. Region 0 is the central one.
+const LATENCIES_MS: [[u64; 3]; 3] = [[1, 40, 70], [40, 1, 100], [70, 100, 1]];
+const MAX_JITTER: Duration = Duration::from_millis(2);
+const MAX_SYNC_DURATION: Duration = Duration::from_millis(3);
+/// The mean for each host. It keeps a transfer waiting at every node.
+const TRANSFER_INTERVAL: Duration = Duration::from_millis(50);
+/// The latency of a transfer that has no receipt.
+const NO_RECEIPT: Duration = Duration::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    /// It sends each proposal late by this many milliseconds.
+    Slow(u64),
+    /// It proposes no operations.
+    Censor,
+    /// It proposes false state roots.
+    Invalid,
+}
+
+struct FaultyLeader {
+    fault: Fault,
+    is_active: Arc<AtomicBool>,
+}
+
+struct Sample {
+    host: u16,
+    start: Duration,
+    latency: Duration,
+    leader: Option<Address>,
+}
+
+struct Regions<'a> {
+    context: Context,
+    world: Arc<World>,
+    fixture: &'a Fixture,
+    random: Random,
+    hosts: Vec<Host>,
+    faults: Vec<(u16, Fault)>,
+    are_faults_active: Arc<AtomicBool>,
+    /// Each host takes the transfers of its own user.
+    nonces: Vec<Option<u64>>,
+    samples: Arc<Mutex<Vec<Sample>>>,
+    start: SystemTime,
+}
+
+impl Interceptor for FaultyLeader {
+    fn admits(&self, _: &Operation) -> bool {
+        self.fault != Fault::Censor || !self.is_active.load(Ordering::Relaxed)
+    }
+
+    fn edit_proposal(
+        &self,
+        block: Block,
+        _: &merkle::Accumulator,
+    ) -> BoxFuture<'static, Option<Block>> {
+        let fault = self.is_active.load(Ordering::Relaxed).then_some(self.fault);
+        Box::pin(async move {
+            match fault {
+                Some(Fault::Slow(delay_ms)) => {
+                    runtime::sleep(Duration::from_millis(delay_ms)).await
+                }
+                Some(Fault::Invalid) => {
+                    let header = Header { parent_state_root: Digest::ZERO, ..block.header.clone() };
+                    return block.replace_header(header);
+                }
+                _ => {}
+            }
+            Some(block)
+        })
+    }
+}
+
+impl<'a> Regions<'a> {
+    /// Returns once every host votes. Those with `faults` are correct until [`Self::start_faults`].
+    async fn start(context: Context, fixture: &'a Fixture, faults: Vec<(u16, Fault)>) -> Self {
+        let count = fixture.ledger.genesis.get_committee().get_operators().len() as u16;
+        let (world, are_faults_active) = (World::start(&context), Arc::default());
+        world.links.lock().max_jitter = MAX_JITTER;
+        for link in (0..count).flat_map(|sender| (0..count).map(move |other| (sender, other))) {
+            let latency_ms = LATENCIES_MS[get_region(link.0)][get_region(link.1)];
+            world.links.lock().latencies.insert(link, Duration::from_millis(latency_ms));
+        }
+        let mut hosts =
+            Vec::from_iter((0..count).map(|it| Host::new(it, count, MAX_SYNC_DURATION)));
+        for &(host, fault) in &faults {
+            let leader = FaultyLeader { fault, is_active: Arc::clone(&are_faults_active) };
+            hosts[usize::from(host)].interceptor = Some(Arc::new(leader));
+        }
+        for host in &mut hosts {
+            host.start_replica(&context, &world, fixture).await;
+        }
+        while !hosts.iter().all(|host| host.running.as_ref().unwrap().replica.is_voting()) {
+            context.sleep(TRANSFER_INTERVAL).await;
+        }
+        Self {
+            random: Random::seed_from_u64(runtime_seed(&context)),
+            start: context.current(),
+            nonces: vec![Some(0); hosts.len()],
+            samples: Arc::default(),
+            context,
+            world,
+            fixture,
+            hosts,
+            faults,
+            are_faults_active,
+        }
+    }
+
+    /// Faulty hosts take no transfers from now on.
+    async fn start_faults(&mut self) {
+        self.are_faults_active.store(true, Ordering::Relaxed);
+        for &(host, fault) in &self.faults {
+            self.nonces[usize::from(host)] = None;
+            self.samples.lock().iter_mut().filter(|it| it.host == host).for_each(|sample| {
+                sample.start = Duration::MAX;
+            });
+            if fault == Fault::Crash {
+                self.hosts[usize::from(host)].lose_power(&self.context).await;
+            }
+        }
+    }
+
+    async fn end_faults(&mut self) {
+        self.are_faults_active.store(false, Ordering::Relaxed);
+        for host in self.hosts.iter_mut().filter(|host| host.running.is_none()) {
+            host.start_replica(&self.context, &self.world, self.fixture).await;
+        }
+    }
+
+    fn cut_region(&self, region: usize) {
+        let mut links = self.world.links.lock();
+        let is_cut = |(one, other): &(u16, u16)| {
+            (get_region(*one) == region) != (get_region(*other) == region)
+        };
+        links.cut_streams = links.latencies.keys().copied().filter(is_cut).collect();
+        links.cut_requests = links.cut_streams.clone();
+    }
+
+    fn restore_links(&self) {
+        let mut links = self.world.links.lock();
+        (links.cut_streams, links.cut_requests) = Default::default();
+    }
+
+    fn get_elapsed(&self) -> Duration {
+        self.context.current().duration_since(self.start).unwrap()
+    }
+
+    /// Sends transfers, open loop, for `seconds`. Returns that period.
+    async fn run_load(&mut self, seconds: u64) -> Range<Duration> {
+        let period = self.get_elapsed()..self.get_elapsed() + Duration::from_secs(seconds);
+        let max_pause = 2 * TRANSFER_INTERVAL / self.hosts.len() as u32;
+        while self.get_elapsed() < period.end {
+            let host = self.random.random_range(0..self.hosts.len());
+            self.send_transfer(host);
+            self.context.sleep(max_pause.mul_f64(self.random.random())).await;
+        }
+        period
+    }
+
+    fn send_transfer(&mut self, host: usize) -> Option<()> {
+        let (start, nonce) = (self.get_elapsed(), self.nonces[host].as_mut()?);
+        let running = self.hosts[host].running.as_ref()?;
+        let (replica, samples) = (running.replica.clone(), Arc::clone(&self.samples));
+        let action =
+            Action::Transfer { recipient: Actor::User(0).get_address(), amount: Amount(1) };
+        let key = Actor::User(host as u32).derive_key();
+        let transfer = SignedAction::sign(&replica.chain.network_id, &key, *nonce, action);
+        *nonce += 1;
+        let index = samples.lock().len();
+        samples.lock().push(Sample { host: host as u16, start, latency: NO_RECEIPT, leader: None });
+        running.process.spawn(async move {
+            let start = Instant::now();
+            let receipt = loop {
+                match replica.execute(transfer.clone().into()).await {
+                    Ok(receipt) => break receipt,
+                    Err(_) => runtime::sleep(4 * TRANSFER_INTERVAL).await,
+                }
+            };
+            let sample = &mut samples.lock()[index];
+            sample.latency = start.elapsed();
+            sample.leader = Some(receipt.certified_header.header.leader);
+        });
+        Some(())
+    }
+
+    /// Returns a percentile of the transfers that began in `period`, in the slowest region.
+    fn get_latency(&self, period: &Range<Duration>, percent: usize) -> Duration {
+        let samples = self.samples.lock();
+        let get_percentile = |region| {
+            let is_selected =
+                |it: &&Sample| get_region(it.host) == region && period.contains(&it.start);
+            let mut latencies =
+                Vec::from_iter(samples.iter().filter(is_selected).map(|it| it.latency));
+            latencies.sort_unstable();
+            latencies.get(latencies.len().checked_sub(1)? * percent / 100).copied()
+        };
+        (0..REGION_COUNT.into()).filter_map(get_percentile).max().unwrap()
+    }
+
+    /// Lists the hosts whose blocks gave receipts to the transfers that began in `period`.
+    fn list_leaders(&self, period: &Range<Duration>) -> Vec<u16> {
+        let samples = self.samples.lock();
+        let has_led = |host: &u16| {
+            let leader = Some(Actor::Operator((*host).into()).get_address());
+            samples.iter().any(|sample| sample.leader == leader && period.contains(&sample.start))
+        };
+        (0..self.hosts.len() as u16).filter(has_led).collect()
+    }
+
+    fn get_replica(&self, host: u16) -> &Replica {
+        &self.hosts[usize::from(host)].running.as_ref().unwrap().replica
+    }
+
+    /// Host 1 is correct in every run.
+    fn count_skipped_terms(&self) -> u64 {
+        self.get_replica(1).chain.metrics.skipped_terms.get()
+    }
+}
+
+fn runtime_seed(context: &Context) -> u64 {
+    commonware_runtime::Supervisor::child(context, "seed").random()
+}
+
+fn get_region(host: u16) -> usize {
+    (host % REGION_COUNT).into()
+}
+
+fn read_variable<T: std::str::FromStr>(name: &str, default: T) -> T {
+    std::env::var(name).map_or(default, |text| text.parse().ok().expect(name))
+}
+
+/// Returns the most faults that `operator_count` tolerates, of the kind that `name` selects.
+fn list_faults(name: &str, operator_count: u16) -> Vec<(u16, Fault)> {
+    let (spread, central) = (Vec::from_iter(2..operator_count), (0..operator_count).step_by(3));
+    let (hosts, faults) = match name {
+        "none" | "partition" => (Vec::new(), vec![Fault::Crash]),
+        "crash" => (spread, vec![Fault::Crash]),
+        "region" => (central.collect(), vec![Fault::Crash]),
+        "slow" => (spread, vec![Fault::Slow(150)]),
+        "lying" => (spread, vec![Fault::Slow(700), Fault::Censor, Fault::Invalid, Fault::Censor]),
+        _ => panic!("TOVANA_FAULT is {name:?}, not none, partition, crash, region, slow or lying"),
+    };
+    let count = usize::from(operator_count - 1) / 3;
+    hosts.into_iter().zip(faults.into_iter().cycle()).take(count).collect()
+}
+
+/// Two operators of 7 fail, which leaves exactly a quorum.
+fn check_exclusion_and_return(faults: [Fault; 2]) {
+    enable_logging();
+    let fixture = Fixture::start(7);
+    build_runner(1).start(async |context| {
+        let mut regions = Regions::start(context, &fixture, (2..).zip(faults).collect()).await;
+        regions.run_load(1).await;
+        regions.start_faults().await;
+        regions.run_load(5).await;
+        let skipped_count = regions.count_skipped_terms();
+        let period = regions.run_load(3).await;
+        assert_eq!(regions.count_skipped_terms(), skipped_count);
+
+        regions.end_faults().await;
+        regions.run_load(10).await;
+        assert_eq!(regions.list_leaders(&period), [0, 1, 4, 5, 6]);
+        assert!(regions.get_latency(&period, 99) < Duration::from_millis(550));
+        let period = regions.run_load(3).await;
+        assert_eq!(regions.list_leaders(&period), [0, 1, 2, 3, 4, 5, 6]);
+    });
+}
+
+#[test]
+fn crashed_leaders_leave_the_schedule_and_return_after_a_restart() {
+    check_exclusion_and_return([Fault::Crash; 2]);
+}
+
+#[test]
+fn slow_and_lying_leaders_leave_the_schedule_and_return_after_their_penalty() {
+    check_exclusion_and_return([Fault::Slow(700), Fault::Invalid]);
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn print_latencies() {
+    enable_logging();
+    let (count, fault) =
+        (read_variable("TOVANA_OPERATORS", 13), read_variable("TOVANA_FAULT", "crash".to_owned()));
+    let (fixture, seconds) = (Fixture::start(count), read_variable("TOVANA_SECONDS", 20));
+    build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
+        let mut regions = Regions::start(context, &fixture, list_faults(&fault, count)).await;
+        let mut phases = Vec::new();
+        let mut run_phase = async |regions: &mut Regions, name, seconds| {
+            let skipped_count = regions.count_skipped_terms();
+            let period = regions.run_load(seconds).await;
+            phases.push((name, period, regions.count_skipped_terms() - skipped_count));
+        };
+        let healthy_seconds = regions.random.random_range(2..6);
+        run_phase(&mut regions, "start", healthy_seconds).await;
+        regions.start_faults().await;
+        if fault == "partition" {
+            regions.cut_region(0);
+            run_phase(&mut regions, "cut off", read_variable("TOVANA_CUT_SECONDS", 12)).await;
+            regions.restore_links();
+        }
+        run_phase(&mut regions, "failure", seconds).await;
+        run_phase(&mut regions, "afterwards", seconds).await;
+        regions.run_load(2).await;
+        for (name, period, skipped_count) in phases {
+            let [p50, p99, max] = [50, 99, 100].map(|it| regions.get_latency(&period, it).as_millis());
+            let leader_count = regions.list_leaders(&period).len();
+            println!("{name}: p50 {p50}, p99 {p99}, max {max} ms; {leader_count} leaders, {skipped_count} skipped terms");
+        }
+    });
+}
