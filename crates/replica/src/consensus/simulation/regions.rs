@@ -19,6 +19,7 @@ use tovana_simulation::Random;
 
 use super::host::Host;
 use super::{Fixture, build_runner, enable_logging};
+use crate::consensus::exclusions::count_tolerated_faults;
 use crate::runtime::simulated::World;
 use crate::runtime::{self, Instant};
 use crate::{Block, Interceptor, Replica};
@@ -38,6 +39,8 @@ enum Fault {
     Crash,
     /// It sends each proposal late by this many milliseconds.
     Slow(u64),
+    /// Each job of its execution thread takes this many milliseconds on average.
+    Busy(u64),
     /// It proposes no operations.
     Censor,
     /// It proposes false state roots.
@@ -133,10 +136,17 @@ impl<'a> Regions<'a> {
         }
     }
 
-    /// Faulty hosts take no transfers from now on.
+    /// Faulty hosts take no transfers from now on, unless all are busy.
     async fn start_faults(&mut self) {
         self.are_faults_active.store(true, Ordering::Relaxed);
         for &(host, fault) in &self.faults {
+            if let Fault::Busy(delay_ms) = fault {
+                let process = &self.hosts[usize::from(host)].running.as_ref().unwrap().process;
+                *process.max_execution_delay.lock() = Duration::from_millis(2 * delay_ms);
+                if self.faults.len() == self.hosts.len() {
+                    continue;
+                }
+            }
             self.nonces[usize::from(host)] = None;
             self.samples.lock().iter_mut().filter(|it| it.host == host).for_each(|sample| {
                 sample.start = Duration::MAX;
@@ -256,19 +266,23 @@ fn read_variable<T: std::str::FromStr>(name: &str, default: T) -> T {
     std::env::var(name).map_or(default, |text| text.parse().ok().expect(name))
 }
 
-/// Returns the most faults that `operator_count` tolerates, of the kind that `name` selects.
+/// Returns the faults of the scenario `name`. Most affect as many hosts as consensus tolerates.
 fn list_faults(name: &str, operator_count: u16) -> Vec<(u16, Fault)> {
-    let (spread, central) = (Vec::from_iter(2..operator_count), (0..operator_count).step_by(3));
-    let (hosts, faults) = match name {
-        "none" | "partition" => (Vec::new(), vec![Fault::Crash]),
-        "crash" => (spread, vec![Fault::Crash]),
-        "region" => (central.collect(), vec![Fault::Crash]),
-        "slow" => (spread, vec![Fault::Slow(150)]),
-        "lying" => (spread, vec![Fault::Slow(700), Fault::Censor, Fault::Invalid, Fault::Censor]),
-        _ => panic!("TOVANA_FAULT is {name:?}, not none, partition, crash, region, slow or lying"),
+    let count = count_tolerated_faults(operator_count.into());
+    let spread = |faults: &[Fault], count| {
+        Vec::from_iter((2..).zip(faults.iter().copied().cycle()).take(count))
     };
-    let count = usize::from(operator_count - 1) / 3;
-    hosts.into_iter().zip(faults.into_iter().cycle()).take(count).collect()
+    match name {
+        "none" | "partition" => Vec::new(),
+        "crash" => spread(&[Fault::Crash], count),
+        "region" => (0..).step_by(3).map(|host| (host, Fault::Crash)).take(count).collect(),
+        "slow" => spread(&[Fault::Slow(150)], count),
+        "lying" => spread(&[Fault::Slow(700), Fault::Censor, Fault::Invalid, Fault::Censor], count),
+        "busy" => spread(&[Fault::Busy(80)], count),
+        "crash-and-busy" => spread(&[Fault::Crash, Fault::Busy(120)], 2 * count),
+        "overload" => (0..operator_count).map(|host| (host, Fault::Busy(250))).collect(),
+        _ => panic!("TOVANA_FAULT is {name:?}, which names no scenario"),
+    }
 }
 
 /// Two operators of 7 fail, which leaves exactly a quorum.
@@ -328,7 +342,7 @@ fn print_latencies() {
         }
         run_phase(&mut regions, "failure", seconds).await;
         run_phase(&mut regions, "afterwards", seconds).await;
-        regions.run_load(2).await;
+        regions.run_load(5).await;
         for (name, period, skipped_count) in phases {
             let [p50, p99, max] = [50, 99, 100].map(|it| regions.get_latency(&period, it).as_millis());
             let leader_count = regions.list_leaders(&period).len();

@@ -45,6 +45,10 @@ impl ExecutionThread {
 
     pub async fn run<T>(&self, work: impl FnOnce() -> T) -> T {
         let _exclusive = self.0.lock().await;
+        let max_delay = Process::find_current().map(|it| *it.max_execution_delay.lock());
+        if let Some(max_delay) = max_delay.filter(|delay| !delay.is_zero()) {
+            sleep(max_delay.mul_f64(get_rng().random())).await;
+        }
         run_blocking(work).await
     }
 }

@@ -37,6 +37,8 @@ pub struct World {
 /// One start of a host, which the port of an address names.
 pub struct Process {
     pub clock_offset_ms: AtomicI64,
+    /// Each job of the execution thread takes up to this much longer.
+    pub max_execution_delay: Mutex<Duration>,
     world: Arc<World>,
     host: u16,
     max_sync_duration: Duration,
@@ -80,7 +82,15 @@ impl World {
             });
         let (world, context) = (Arc::clone(self), receiver.await.unwrap());
         (
-            Process { clock_offset_ms: 0.into(), world, host, max_sync_duration, context }.into(),
+            Process {
+                clock_offset_ms: 0.into(),
+                max_execution_delay: Mutex::default(),
+                world,
+                host,
+                max_sync_duration,
+                context,
+            }
+            .into(),
             handle,
         )
     }
