@@ -35,6 +35,8 @@ pub(crate) struct Call<'a, S: Store, T, G> {
     /// The engine's transport, or its restriction to the watchers for an exit.
     pub transport: T,
     pub on_event: OnEvent<'a>,
+    /// Whether a user sees the fee, so that an upper bound is not enough.
+    pub is_quoted: bool,
     pub progress: Mutex<Progress>,
 }
 

@@ -70,13 +70,18 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                     let paid_count = record.rows.iter().filter(|row| !row.state.is_open()).count();
                     (self.on_event)(Event::Progress { paid_count, row_count: record.rows.len() });
                 }
-                BatchEnd::Interrupted => {}
+                // Its signature may have executed since, and the ledger's refusal of a second one
+                // would hold up the later nonces.
+                BatchEnd::Interrupted => drop(self.refresh_chain(record).await),
                 BatchEnd::Conflict(error) => {
                     self.wait_for_retry(progress_time, &error.to_string()).await?;
-                    let account = self.transport.read_account(true).await?;
-                    // A key's proof may wait for a block, and a lost nonce does not change the key.
+                    let account = self.read_shared_account(true).await?;
+                    // A key's proof may wait for a block, and a lost nonce seldom changes the key.
                     let is_nonce_lost = error.get_code().is_some_and(|code| code.is_nonce_used());
-                    if !is_nonce_lost || batch_length > 1 && record.rows.len() > 1 {
+                    if !is_nonce_lost
+                        || batch_length > 1 && record.rows.len() > 1
+                        || self.engine.pipeline.is_busy()
+                    {
                         self.refresh_chain(record).await?;
                     }
                     if account.nonce > nonce {

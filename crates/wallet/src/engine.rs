@@ -61,6 +61,13 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
 
     /// Makes every check of `request`, and computes its fees. It stores and sends nothing.
     pub async fn prepare(&self, request: Request) -> Result<Plan, Error> {
+        let call = self.start_call(request.kind == Kind::Exit, &|_| {})?;
+        Call { is_quoted: true, ..call }.build_plan(request).await
+    }
+
+    /// Like [`Self::prepare`], but saves a read: if the balance allows it, the quote of a transfer
+    /// assumes that each recipient is new.
+    pub async fn prepare_unquoted(&self, request: Request) -> Result<Plan, Error> {
         self.start_call(request.kind == Kind::Exit, &|_| {})?.build_plan(request).await
     }
 
@@ -97,7 +104,7 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     }
 
     pub async fn pay(&self, request: Request, on_event: OnEvent<'_>) -> Result<Report, Error> {
-        self.execute(self.prepare(request).await?, on_event).await
+        self.execute(self.prepare_unquoted(request).await?, on_event).await
     }
 
     /// Continues a stored payment, or its cancellation. It waits while another call runs it.
@@ -197,7 +204,13 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
             true => self.transport.restrict_to_watchers()?,
             false => self.transport.clone(),
         };
-        Ok(Call { engine: self, transport, on_event, progress: Default::default() })
+        Ok(Call {
+            engine: self,
+            transport,
+            on_event,
+            is_quoted: false,
+            progress: Default::default(),
+        })
     }
 }
 

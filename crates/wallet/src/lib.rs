@@ -49,7 +49,7 @@ pub use report::{Event, OnEvent, Outcome, Report};
 pub use request::{Kind, Payee, Request, ResumeOptions, Terms};
 pub use signer::Signer;
 #[cfg(all(feature = "sqlite", not(target_family = "wasm")))]
-pub use sqlite::{SqliteEngine, SqliteStore};
+pub use sqlite::{Database, SqliteEngine, SqliteStore};
 pub use store::{MemoryStore, Store};
 pub use transport::{
     AccountView, ExecutedAction, KeyRead, Payout, RecordedWithdrawal, Submitted, Transport,

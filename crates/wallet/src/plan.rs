@@ -343,13 +343,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         &self,
         record: &mut Record,
     ) -> Result<(Quote, AccountView), Error> {
-        let (account, result) =
-            join(self.transport.read_account(false), self.refresh_record(record)).await;
+        let (account, result) = join(self.estimate_account(), self.refresh_record(record)).await;
         result?;
         match self.quote_transfers(record, account?).await {
             // The balance may already lack rows that another device has paid since the refresh.
             Err(Error::Client(ClientError::InsufficientBalance { .. })) => {
-                let account = self.transport.read_account(true).await?;
+                let account = self.read_shared_account(true).await?;
                 self.refresh_record(record).await?;
                 self.quote_transfers(record, account).await
             }
@@ -384,7 +383,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         };
         // One node's word is enough unless the number of new accounts could decide the check.
         let is_close = account.balance < build_quote(recipients.len()).total;
-        let quote = build_quote(self.transport.count_new_accounts(&recipients, is_close).await?);
+        let quote = build_quote(match is_close || self.is_quoted {
+            true => self.transport.count_new_accounts(&recipients, is_close).await?,
+            false => recipients.len(),
+        });
         self.check_balance(&mut account, quote.total).await.map(|()| (quote, account))
     }
 

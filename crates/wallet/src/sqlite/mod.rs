@@ -1,28 +1,22 @@
 //! The store of native programs: one SQLite database, and a directory of lock files.
 
+mod database;
 mod locks;
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::{DirBuilderExt as _, OpenOptionsExt as _};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
+use std::path::Path;
 
-use futures::channel::oneshot;
-use parking_lot::Mutex;
-use rusqlite::{Connection, OptionalExtension as _, Params, TransactionBehavior, params};
+use rusqlite::{Connection, OptionalExtension as _, Params, params};
 use tovana_client::Wallet;
 use tovana_keys::Keys;
 use tovana_protocol::Digest;
 
+pub use self::database::Database;
 use self::locks::FileLock;
 use crate::store::{SPARES_VALUE, get_stage};
 use crate::{ClientTransport, Engine, Record, Store, StoreError};
 
 const DATABASE_FILE_NAME: &str = "wallet.sqlite3";
-const LOCK_DIRECTORY_NAME: &str = "locks";
 const FORMAT_VERSION: u32 = 1;
-const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 /// `stage` is 2 for a record that needs no resume.
 const SCHEMA: &str = "
     CREATE TABLE payments (
@@ -38,28 +32,16 @@ const IMPORTED_NONCE_VALUE: &str = "imported_next_nonce";
 
 pub type SqliteEngine = Engine<SqliteStore, ClientTransport, Keys>;
 
-type Write = Box<dyn FnOnce(&Connection) -> Result<(), StoreError> + Send>;
-type QueuedWrite = (Write, oneshot::Sender<Result<(), StoreError>>);
-
 /// Any number of processes and threads may use one directory. Its calls need a Tokio runtime.
 #[derive(Clone)]
-pub struct SqliteStore(Arc<Database>);
-
-struct Database {
-    lock_directory: PathBuf,
-    reader: Mutex<Connection>,
-    writer: Mutex<Connection>,
-    /// Writes that wait during another's sync share the next one.
-    queue: Mutex<Vec<QueuedWrite>>,
-}
+pub struct SqliteStore(Database);
 
 impl SqliteEngine {
     /// Pays from the account and the base coins of `wallet`.
     pub fn open(store: SqliteStore, wallet: Wallet) -> Self {
         let database = store.0.clone();
         let wallet = wallet.with_reserved_coins(move || {
-            let records =
-                read_unfinished(&database.reader.lock()).map_err(std::io::Error::other)?;
+            let records = database.read_blocking(read_unfinished).map_err(std::io::Error::other)?;
             Ok(records.iter().flat_map(Record::list_reserved_coins).collect())
         });
         let keys = wallet.get_keys().clone();
@@ -70,9 +52,7 @@ impl SqliteEngine {
 impl SqliteStore {
     /// Creates what is missing, readable only by its owner.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self, StoreError> {
-        let directory = directory.as_ref();
-        let add_path = |StoreError(cause)| StoreError(format!("{}: {cause}", directory.display()));
-        Database::open(directory).map(|database| Self(database.into())).map_err(add_path)
+        Database::open(directory.as_ref(), DATABASE_FILE_NAME, FORMAT_VERSION, SCHEMA).map(Self)
     }
 
     /// Adds the work of a released wallet in one transaction. It changes no record or spare that
@@ -83,105 +63,21 @@ impl SqliteStore {
         spare_salt: Option<Digest>,
         next_nonce: u64,
     ) -> Result<(), StoreError> {
-        self.write(Box::new(move |connection| {
-            for record in &records {
-                connection
-                    .execute(&format!("{INSERT_RECORD} DO NOTHING"), encode_record(record)?)?;
-            }
-            let spare = spare_salt.map(|salt| (SPARES_VALUE, salt.to_string()));
-            for value in spare.into_iter().chain([(IMPORTED_NONCE_VALUE, next_nonce.to_string())]) {
-                connection.execute(&format!("{INSERT_VALUE} DO NOTHING"), value)?;
-            }
-            Ok(())
-        }))
-        .await
-    }
-
-    async fn read<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(&Connection) -> Result<T, StoreError> + Send + 'static,
-    ) -> Result<T, StoreError> {
-        let database = self.0.clone();
-        tokio::task::spawn_blocking(move || read(&database.reader.lock())).await?
-    }
-
-    async fn write(&self, write: Write) -> Result<(), StoreError> {
-        let (database, (sender, result)) = (self.0.clone(), oneshot::channel());
-        let is_first = {
-            let mut queue = self.0.queue.lock();
-            queue.push((write, sender));
-            queue.len() == 1
-        };
-        if is_first {
-            tokio::task::spawn_blocking(move || database.commit_queue());
-        }
-        result.await?
-    }
-}
-
-impl Database {
-    fn open(directory: &Path) -> Result<Self, StoreError> {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(directory.join(LOCK_DIRECTORY_NAME))?;
-        let directory = directory.canonicalize()?;
-        let (path, lock_directory) =
-            (directory.join(DATABASE_FILE_NAME), directory.join(LOCK_DIRECTORY_NAME));
-        // SQLite does not wait for another connection while it changes the journal mode.
-        let _lock = loop {
-            match FileLock::try_acquire(&lock_directory, "database")? {
-                Some(lock) => break lock,
-                None => std::thread::sleep(Duration::from_millis(5)),
-            }
-        };
-        // Closing any descriptor of an open database would release SQLite's locks.
-        if !path.try_exists()? {
-            File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-            for directory in directory.ancestors().take(2) {
-                File::open(directory)?.sync_all()?;
-            }
-        }
-        let connect = || {
-            let connection = Connection::open(&path)?;
-            connection.busy_timeout(BUSY_TIMEOUT)?;
-            connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")?;
-            Ok::<_, StoreError>(connection)
-        };
-        let writer = connect()?;
-        match writer.pragma_query_value(None, "user_version", |row| row.get(0))? {
-            0 => writer.execute_batch(&format!(
-                "BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
-            ))?,
-            FORMAT_VERSION => {}
-            version => {
-                return Err(StoreError(format!(
-                    "the format version is {version}; expected {FORMAT_VERSION}"
-                )));
-            }
-        }
-        Ok(Self {
-            lock_directory,
-            reader: connect()?.into(),
-            writer: writer.into(),
-            queue: Mutex::default(),
-        })
-    }
-
-    fn commit_queue(&self) {
-        let mut writer = self.writer.lock();
-        let (writes, senders): (Vec<_>, Vec<_>) =
-            std::mem::take(&mut *self.queue.lock()).into_iter().unzip();
-        let commit = || {
-            let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            writes.into_iter().try_for_each(|write| write(&transaction))?;
-            Ok(transaction.commit()?)
-        };
-        let result: Result<(), StoreError> = commit();
-        for sender in senders {
-            // The caller may have dropped its future.
-            sender.send(result.clone()).ok();
-        }
+        self.0
+            .write(move |connection| {
+                for record in &records {
+                    connection
+                        .execute(&format!("{INSERT_RECORD} DO NOTHING"), encode_record(record)?)?;
+                }
+                let spare = spare_salt.map(|salt| (SPARES_VALUE, salt.to_string()));
+                for value in
+                    spare.into_iter().chain([(IMPORTED_NONCE_VALUE, next_nonce.to_string())])
+                {
+                    connection.execute(&format!("{INSERT_VALUE} DO NOTHING"), value)?;
+                }
+                Ok(())
+            })
+            .await
     }
 }
 
@@ -189,12 +85,12 @@ impl Store for SqliteStore {
     type Lock = FileLock;
 
     async fn try_lock(&self, name: &str) -> Result<Option<FileLock>, StoreError> {
-        Ok(FileLock::try_acquire(&self.0.lock_directory, name)?)
+        Ok(FileLock::try_acquire(self.0.get_lock_directory(), name)?)
     }
 
     async fn load_record(&self, id: &str) -> Result<Option<Record>, StoreError> {
         let id = id.to_owned();
-        self.read(move |connection| Ok(read_records(connection, "id = ?", [id])?.pop())).await
+        self.0.read(move |connection| Ok(read_records(connection, "id = ?", [id])?.pop())).await
     }
 
     async fn save_record(&self, record: &Record) -> Result<(), StoreError> {
@@ -204,14 +100,11 @@ impl Store for SqliteStore {
                 next_nonce = excluded.next_nonce
             WHERE stage <= excluded.stage AND record != excluded.record"
         );
-        self.write(Box::new(move |it| {
-            Ok(it.prepare_cached(&statement)?.execute(values).map(drop)?)
-        }))
-        .await
+        self.0.write(move |it| Ok(it.prepare_cached(&statement)?.execute(values).map(drop)?)).await
     }
 
     async fn list_unfinished(&self) -> Result<Vec<Record>, StoreError> {
-        self.read(read_unfinished).await
+        self.0.read(read_unfinished).await
     }
 
     async fn list_records(
@@ -224,7 +117,9 @@ impl Store for SqliteStore {
         let condition =
             "position < iif(?1 IS NULL, ?2, (SELECT position FROM payments WHERE id = ?1))
             ORDER BY position DESC LIMIT ?3";
-        self.read(move |it| read_records(it, condition, params![before_id, i64::MAX, limit])).await
+        self.0
+            .read(move |it| read_records(it, condition, params![before_id, i64::MAX, limit]))
+            .await
     }
 
     async fn load_next_nonce(&self) -> Result<u64, StoreError> {
@@ -233,18 +128,20 @@ impl Store for SqliteStore {
         let read = |it: &Connection| {
             Ok(it.query_row(statement, [IMPORTED_NONCE_VALUE], |row| row.get(0))?)
         };
-        self.read(read).await.map(i64::cast_unsigned)
+        self.0.read(read).await.map(i64::cast_unsigned)
     }
 
     async fn load_value(&self, name: &str) -> Result<Option<String>, StoreError> {
         let (statement, name) = ("SELECT value FROM named_values WHERE name = ?", name.to_owned());
-        self.read(move |it| Ok(it.query_row(statement, [name], |row| row.get(0)).optional()?)).await
+        self.0
+            .read(move |it| Ok(it.query_row(statement, [name], |row| row.get(0)).optional()?))
+            .await
     }
 
     async fn save_value(&self, name: &str, value: &str) -> Result<(), StoreError> {
         let statement = format!("{INSERT_VALUE} DO UPDATE SET value = excluded.value");
         let values = (name.to_owned(), value.to_owned());
-        self.write(Box::new(move |it| Ok(it.execute(&statement, values).map(drop)?))).await
+        self.0.write(move |it| Ok(it.execute(&statement, values).map(drop)?)).await
     }
 }
 
@@ -267,21 +164,3 @@ fn read_records(
     let texts = statement.query_map(parameters, |row| row.get::<_, String>(0))?;
     texts.map(|text| Ok(serde_json::from_str(&text?)?)).collect()
 }
-
-macro_rules! convert_errors {
-    ($($source:ty),*) => {$(
-        impl From<$source> for StoreError {
-            fn from(error: $source) -> Self {
-                Self(error.to_string())
-            }
-        }
-    )*};
-}
-
-convert_errors!(
-    rusqlite::Error,
-    serde_json::Error,
-    std::io::Error,
-    tokio::task::JoinError,
-    oneshot::Canceled
-);
