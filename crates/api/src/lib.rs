@@ -36,7 +36,7 @@ pub use ledger::*;
 pub use network::{Devnet, Network, NodeEntry};
 #[cfg(not(target_family = "wasm"))]
 pub use network_file::NetworkError;
-pub use openapi::build_openapi_document;
+pub use openapi::{DocumentBuilder, build_openapi_document};
 pub use proof::*;
 pub use settlement::*;
 pub use statement::*;

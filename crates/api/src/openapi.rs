@@ -1,7 +1,7 @@
 //! The OpenAPI 3.1 document, generated from the [route table](super::route) and its types.
 
 use schemars::generate::SchemaSettings;
-use schemars::{JsonSchema, SchemaGenerator};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, Digest, OperationId, Receipt};
@@ -11,28 +11,28 @@ use super::{ApiError, CUSTODY_HEADER, ReceiptWithCustody};
 
 const JSON_TYPE: &str = "application/json";
 
-struct DocumentBuilder {
+/// Returns the schema of the path parameter with a name.
+type DescribeParameter = fn(&mut SchemaGenerator, &str) -> Schema;
+
+/// Builds the document of the routes that it visits.
+pub struct DocumentBuilder {
     generator: SchemaGenerator,
     paths: Value,
+    error: Schema,
+    describe_parameter: DescribeParameter,
 }
 
 pub fn build_openapi_document() -> Value {
-    let settings = SchemaSettings::draft2020_12()
-        .with(|settings| settings.definitions_path = "/components/schemas".into());
-    let mut builder =
-        DocumentBuilder { generator: settings.into_generator(), paths: Value::Object(Map::new()) };
+    let mut builder = DocumentBuilder::new::<ApiError>(|generator, name| match name {
+        "address" => generator.subschema_for::<Address>(),
+        "key" => generator.subschema_for::<Digest>(),
+        "id" => generator.subschema_for::<OperationId>(),
+        _ if name.ends_with("txid") => generator.subschema_for::<Txid>(),
+        _ => generator.subschema_for::<u64>(),
+    });
     route::visit_routes(&mut builder);
     builder.add_batch_route();
-    json!({
-        "openapi": "3.1.0",
-        "info": {
-            "title": "Tovana node API",
-            "version": env!("CARGO_PKG_VERSION"),
-            "description": "Served by every operator and watcher. Amounts are 64-bit integers in minor units.",
-        },
-        "paths": builder.paths,
-        "components": { "schemas": builder.generator.take_definitions(true) },
-    })
+    builder.build_document("Tovana node API", "Served by every operator and watcher.")
 }
 
 fn describe_custody_header() -> Value {
@@ -49,7 +49,7 @@ impl Visitor for DocumentBuilder {
     ) {
         let response = self.generator.subschema_for::<Response>();
         let (media_type, mut media) = match route.method {
-            Method::Get | Method::Post => (JSON_TYPE, json!({ "schema": response })),
+            Method::Get | Method::Post | Method::Put => (JSON_TYPE, json!({ "schema": response })),
             Method::Subscribe => ("text/event-stream", json!({ "x-event-data": response })),
         };
         // A union in `schema` would change the types of generated clients that send no such header.
@@ -62,21 +62,43 @@ impl Visitor for DocumentBuilder {
             self.describe_operation(&route.name.to_lowercase(), route.description.trim(), &content);
         let mut parameters = self.list_path_parameters(route.path);
         parameters.extend(returns_receipt.then(describe_custody_header));
-        let method = if route.method == Method::Post {
+        let method = match route.method {
+            Method::Get | Method::Subscribe => "get",
+            Method::Post => "post",
+            Method::Put => "put",
+        };
+        if method == "get" {
+            parameters.extend(self.list_query_parameters::<Request>());
+        } else if Request::schema_id() != <()>::schema_id() {
             let schema = self.generator.subschema_for::<Request>();
             operation["requestBody"] =
                 json!({ "required": true, "content": { JSON_TYPE: { "schema": schema } } });
-            "post"
-        } else {
-            parameters.extend(self.list_query_parameters::<Request>());
-            "get"
-        };
+        }
         operation["parameters"] = parameters.into();
         self.paths[route.path][method] = operation;
     }
 }
 
 impl DocumentBuilder {
+    /// `Error` is the body of every response whose status is not 200.
+    pub fn new<Error: JsonSchema>(describe_parameter: DescribeParameter) -> Self {
+        let settings = SchemaSettings::draft2020_12()
+            .with(|settings| settings.definitions_path = "/components/schemas".into());
+        let mut generator = settings.into_generator();
+        let error = generator.subschema_for::<Error>();
+        Self { generator, paths: Value::Object(Map::new()), error, describe_parameter }
+    }
+
+    pub fn build_document(mut self, title: &str, description: &str) -> Value {
+        let description = format!("{description} Amounts are 64-bit integers in minor units.");
+        json!({
+            "openapi": "3.1.0",
+            "info": { "title": title, "version": env!("CARGO_PKG_VERSION"), "description": description },
+            "paths": self.paths,
+            "components": { "schemas": self.generator.take_definitions(true) },
+        })
+    }
+
     fn add_batch_route(&mut self) {
         let description =
             "Submits up to 4,096 Borsh-encoded operations, and streams their results.";
@@ -87,14 +109,13 @@ impl DocumentBuilder {
         self.paths[route::SUBMIT_BATCH_PATH]["post"] = operation;
     }
 
-    fn describe_operation(&mut self, name: &str, description: &str, content: &Value) -> Value {
-        let error = self.generator.subschema_for::<ApiError>();
+    fn describe_operation(&self, name: &str, description: &str, content: &Value) -> Value {
         json!({
             "operationId": name,
             "description": description,
             "responses": {
                 "200": { "description": "Success", "content": content },
-                "default": { "description": "Error", "content": { JSON_TYPE: { "schema": error } } },
+                "default": { "description": "Error", "content": { JSON_TYPE: { "schema": self.error } } },
             },
         })
     }
@@ -103,13 +124,7 @@ impl DocumentBuilder {
         let names =
             path.split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}'));
         let describe_parameter = |name: &str| {
-            let schema = match name {
-                "address" => self.generator.subschema_for::<Address>(),
-                "key" => self.generator.subschema_for::<Digest>(),
-                "id" => self.generator.subschema_for::<OperationId>(),
-                _ if name.ends_with("txid") => self.generator.subschema_for::<Txid>(),
-                _ => self.generator.subschema_for::<u64>(),
-            };
+            let schema = (self.describe_parameter)(&mut self.generator, name);
             json!({ "name": name, "in": "path", "required": true, "schema": schema })
         };
         names.map(describe_parameter).collect()

@@ -15,6 +15,8 @@ pub enum Method {
     Get,
     /// The request is the JSON body.
     Post,
+    /// The request is the JSON body.
+    Put,
     /// A GET whose response is server-sent events, each with one JSON response as its data.
     Subscribe,
 }
@@ -26,7 +28,8 @@ pub struct Route<Request, Response> {
     pub path: &'static str,
     pub name: &'static str,
     pub description: &'static str,
-    types: PhantomData<fn(Request) -> Response>,
+    #[doc(hidden)]
+    pub types: PhantomData<fn(Request) -> Response>,
 }
 
 /// Receives every route of the table.
@@ -37,6 +40,8 @@ pub trait Visitor {
     );
 }
 
+/// Declares a constant for each route, and `visit_routes`.
+#[macro_export]
 macro_rules! routes {
     ($(
         $(#[doc = $description:literal])+
@@ -44,16 +49,16 @@ macro_rules! routes {
     )+) => {
         $(
             $(#[doc = $description])+
-            pub const $name: Route<$request, $response> = Route {
-                method: Method::$method,
+            pub const $name: $crate::route::Route<$request, $response> = $crate::route::Route {
+                method: $crate::route::Method::$method,
                 path: $path,
                 name: stringify!($name),
                 description: concat!($($description),+),
-                types: PhantomData,
+                types: std::marker::PhantomData,
             };
         )+
 
-        pub fn visit_routes(visitor: &mut impl Visitor) {
+        pub fn visit_routes(visitor: &mut impl $crate::route::Visitor) {
             $(visitor.visit_route(&$name);)+
         }
     };

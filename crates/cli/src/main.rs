@@ -39,6 +39,8 @@ enum Command {
     Devnet(commands::devnet::Arguments),
     /// Hold, send, deposit and withdraw money.
     Wallet(commands::wallet::Arguments),
+    /// Serve a wallet over HTTP, for a company's payouts and collections.
+    Gateway(commands::gateway::Arguments),
     /// Borrow a spare dispute channel with any funded key, and defeat a false claim.
     Challenge(commands::challenge::Arguments),
     /// Set up a real deployment, in which each party generates its own keys.
@@ -81,6 +83,7 @@ impl Command {
             Self::Demo(arguments) => commands::demo::run(arguments).await,
             Self::Devnet(arguments) => commands::devnet::run(arguments).await,
             Self::Wallet(arguments) => commands::wallet::run(arguments).await,
+            Self::Gateway(arguments) => commands::gateway::run(arguments).await,
             Self::Challenge(arguments) => commands::challenge::run(arguments, process).await,
             Self::Genesis(command) => commands::genesis::run(command),
             Self::Key(arguments) => commands::key::run(&arguments),

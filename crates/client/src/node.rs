@@ -158,6 +158,7 @@ impl NodeClient {
         let builder = match route.method {
             Method::Get | Method::Subscribe => pool.get(url).query(request),
             Method::Post => pool.post(url).json(request),
+            Method::Put => pool.put(url).json(request),
         };
         // A quorum that withholds its blocks could otherwise block every exit. The client takes
         // only a proved account for a current one.

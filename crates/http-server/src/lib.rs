@@ -77,13 +77,31 @@ impl Default for ServerLimits {
     }
 }
 
+#[derive(Clone)]
+enum Encryption {
+    None,
+    /// The first byte of a connection shows whether it uses TLS.
+    Optional(TlsAcceptor),
+    Required(TlsAcceptor),
+}
+
 /// Serves HTTP/1.1 and cleartext HTTP/2. Dropping the future closes every connection.
 pub async fn serve_router(
     listener: TcpListener,
     router: Router,
     limits: ServerLimits,
 ) -> Infallible {
-    accept_connections(listener, router, limits, None).await
+    accept_connections(listener, router, limits, Encryption::None).await
+}
+
+/// As [`serve_router`], for requests with credentials: it closes a connection that does not use TLS.
+pub async fn serve_tls_router(
+    listener: TcpListener,
+    router: Router,
+    tls: Arc<ServerConfig>,
+) -> Infallible {
+    let encryption = Encryption::Required(tls.into());
+    accept_connections(listener, router, ServerLimits::default(), encryption).await
 }
 
 /// As [`serve_router`], with TLS on the same port, so that a published `http` URL stays valid.
@@ -94,14 +112,15 @@ pub async fn serve_public_router(
 ) -> Infallible {
     // No public route takes a credential, so a page of any origin may call it.
     let router = router.layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME));
-    accept_connections(listener, router, ServerLimits::default(), Some(tls.into())).await
+    let encryption = Encryption::Optional(tls.into());
+    accept_connections(listener, router, ServerLimits::default(), encryption).await
 }
 
 async fn accept_connections(
     mut listener: TcpListener,
     router: Router,
     limits: ServerLimits,
-    tls: Option<TlsAcceptor>,
+    encryption: Encryption,
 ) -> Infallible {
     let budget = Arc::new(ByteBudget::new(limits.buffered_bytes));
     let (mut tasks, mut connections) = (JoinSet::new(), Connections::default());
@@ -119,7 +138,7 @@ async fn accept_connections(
             {
                 let meter = Arc::new(ConnectionMeter::new(budget.clone(), address.ip()));
                 let (router, timeout) = (router.clone(), limits.header_timeout);
-                let task = tasks.spawn(serve_connection(stream, tls.clone(), router, meter.clone(), timeout));
+                let task = tasks.spawn(serve_connection(stream, encryption.clone(), router, meter.clone(), timeout));
                 connections.0.insert(task.id(), Connection { meter, task });
                 if connections.0.len() > limits.connection_count {
                     connections.shed_load(limits.connection_count, |_| 1);
@@ -152,7 +171,7 @@ pub async fn serve_link(stream: UnixStream, router: Router) {
 
 async fn serve_connection(
     stream: TcpStream,
-    tls: Option<TlsAcceptor>,
+    encryption: Encryption,
     router: Router,
     meter: Arc<ConnectionMeter>,
     header_timeout: Duration,
@@ -162,11 +181,12 @@ async fn serve_connection(
     let mut connection = std::pin::pin!(async {
         let mut first_byte = [0];
         stream.peek(&mut first_byte).await?;
-        match tls.filter(|_| first_byte == [TLS_HANDSHAKE_RECORD]) {
-            Some(tls) => {
+        match (encryption, first_byte) {
+            (Encryption::Required(tls), _)
+            | (Encryption::Optional(tls), [TLS_HANDSHAKE_RECORD]) => {
                 serve_http(tls.accept(stream).await?, router, &meter, header_timeout).await
             }
-            None => serve_http(stream, router, &meter, header_timeout).await,
+            _ => serve_http(stream, router, &meter, header_timeout).await,
         }
     });
     // Hyper's own timeout starts only once the first bytes have revealed the HTTP version.

@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 /// These crates serve nothing in a deployed network.
 const UNDEPLOYED_CRATES: [&str; 3] = ["cli", "client", "harness"];
 /// The text before the string literal that names an input, and the prefix of its entry.
-const DECLARATIONS: [(&str, &str); 6] = [
+const DECLARATIONS: [(&str, &str); 7] = [
     (".route(", ""),
     ("PATH: &str =", ""),
     (": Get", ""),
     (": Post", ""),
+    (": Put", ""),
     (": Subscribe", ""),
     ("const NAME: &str =", "peer/"),
 ];

@@ -9,7 +9,7 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject as _;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
 use crate::{ENDORSEMENT_OID, ENDORSEMENT_PROTOCOL, compute_endorsed_digest};
 
@@ -35,6 +35,11 @@ impl PublicCertificate {
         };
         read_file().map_err(|source| CertificateFileError { path: path.into(), source })
     }
+
+    /// For a server that has no identity on the network.
+    pub fn into_server_config(self) -> Arc<ServerConfig> {
+        build_config(Arc::new(SingleCertAndKey::from(self.0)))
+    }
 }
 
 #[derive(Debug)]
@@ -59,11 +64,15 @@ pub fn build_server_config(
     public: Option<PublicCertificate>,
 ) -> Arc<ServerConfig> {
     let endorsed = create_certificate(sign_digest).expect("the parameters are constant").into();
+    build_config(Arc::new(Certificates { endorsed, public }))
+}
+
+fn build_config(certificates: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
     let mut config = ServerConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default versions")
         .with_no_client_auth()
-        .with_cert_resolver(Arc::new(Certificates { endorsed, public }));
+        .with_cert_resolver(certificates);
     config.alpn_protocols = ["h2", "http/1.1"].map(Vec::from).into();
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;

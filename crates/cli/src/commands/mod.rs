@@ -8,6 +8,7 @@ pub mod check;
 pub mod completions;
 pub mod demo;
 pub mod devnet;
+pub mod gateway;
 pub mod genesis;
 pub mod key;
 pub mod member;

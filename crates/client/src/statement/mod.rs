@@ -174,11 +174,16 @@ impl Statement {
         self.filter.cursor
     }
 
+    /// Whether every page has been read.
+    pub fn is_at_end(&self) -> bool {
+        self.filter.cursor >= self.end_cursor
+    }
+
     /// Returns `None` at the end. After an error, it can be called again.
     pub async fn read_page(&mut self) -> Result<Option<Vec<StatementEntry>>, ClientError> {
         let StatementFilter { account, txid, cursor, .. } = self.filter;
         let StatementPage { mut entries, next_start } = loop {
-            if cursor >= self.end_cursor {
+            if self.is_at_end() {
                 return Ok(None);
             }
             let start = convert_cursor(&self.takeovers, cursor)?;

@@ -7,6 +7,7 @@ mod bootstrap;
 mod command;
 mod config;
 mod files;
+mod gateway;
 mod links;
 mod lockstep;
 mod process;
@@ -26,6 +27,7 @@ use tovana_transport::peer::{PeerRequest, Peers};
 
 pub use self::addresses::{Hosts, NodeAddresses, PortBlock};
 pub use self::config::{DevnetConfig, NodeId};
+pub use self::gateway::{Gateway, WebhookReceiver};
 pub use self::links::Links;
 pub use self::lockstep::BlockConsumer;
 use self::process::NodeProcess;

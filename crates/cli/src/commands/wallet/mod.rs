@@ -24,6 +24,7 @@ mod report;
 mod request;
 mod resume;
 mod send;
+pub mod service;
 mod session;
 mod setup;
 pub mod statement;

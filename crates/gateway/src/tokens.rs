@@ -1,0 +1,120 @@
+//! The token file: who may read, who may spend, and how much.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::{Context as _, bail, ensure};
+use sha2::{Digest as _, Sha256};
+use tovana_protocol::Amount;
+
+/// A shorter token can be guessed.
+const RECOMMENDED_TOKEN_BYTES: usize = 16;
+
+/// By digest, so that the time of a lookup reveals nothing about a token.
+pub struct Tokens(HashMap<[u8; 32], Token>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Token {
+    pub digest: [u8; 32],
+    pub is_read_only: bool,
+    /// The limit for the amount of one payment or batch, with any fee that its request names.
+    pub max_amount: Option<Amount>,
+    /// The limit for all amounts and fees in any 24 hours.
+    pub daily_limit: Option<Amount>,
+}
+
+impl Tokens {
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let read_file = || Self::parse(&std::fs::read_to_string(path)?);
+        read_file().with_context(|| format!("cannot read the token file {}", path.display()))
+    }
+
+    /// No error quotes a line, because it may hold a token.
+    pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
+        let mut tokens = HashMap::new();
+        for (line, line_number) in list_lines(text) {
+            let token =
+                parse_line(line, line_number).with_context(|| format!("line {line_number}"))?;
+            let is_new = tokens.insert(token.digest, token).is_none();
+            ensure!(is_new, "line {line_number} repeats an earlier token");
+        }
+        ensure!(!tokens.is_empty(), "it has no token; make one with `openssl rand -hex 32`");
+        Ok(Self(tokens))
+    }
+
+    pub(crate) fn find_token(&self, text: &str) -> Option<Token> {
+        self.0.get(&<[u8; 32]>::from(Sha256::digest(text))).copied()
+    }
+}
+
+/// Lists the trimmed lines of a file of secrets that are neither blank nor comments, with their numbers.
+pub(crate) fn list_lines(text: &str) -> impl Iterator<Item = (&str, usize)> {
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
+    lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#'))
+}
+
+fn parse_line(line: &str, line_number: usize) -> anyhow::Result<Token> {
+    let mut words = line.split_whitespace();
+    let secret = words.next().unwrap_or_default();
+    ensure!(secret.is_ascii(), "the token has a character that is not ASCII");
+    ensure!(
+        !["access=", "max_amount=", "daily_limit="].iter().any(|name| secret.starts_with(name)),
+        "it starts with a setting; expected the token, and then its settings on the same line"
+    );
+    if secret.len() < RECOMMENDED_TOKEN_BYTES {
+        tracing::warn!("the token in line {line_number} is short enough to be guessed");
+    }
+    let digest = Sha256::digest(secret).into();
+    let mut token = Token { digest, is_read_only: false, max_amount: None, daily_limit: None };
+    let parse_amount = |name: &str, value: &str| {
+        let amount = value.parse().map(|amount| Some(Amount(amount)));
+        amount.with_context(|| format!("{name} is {value:?}; expected a whole number"))
+    };
+    for (word, word_number) in words.take_while(|word| !word.starts_with('#')).zip(2..) {
+        match word.split_once('=') {
+            Some(("access", "read")) => token.is_read_only = true,
+            Some(("access", "spend")) => {}
+            Some((name @ "max_amount", value)) => token.max_amount = parse_amount(name, value)?,
+            Some((name @ "daily_limit", value)) => token.daily_limit = parse_amount(name, value)?,
+            _ => bail!(
+                "word {word_number} is no setting; expected access=read, access=spend, \
+                 max_amount=N or daily_limit=N"
+            ),
+        }
+    }
+    Ok(token)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_from_a_windows_editor_gives_each_token_its_settings() {
+        let text = "\u{feff}full\r\n\r\n# payouts\r\nlimited max_amount=5 daily_limit=9 # app\r\nreader\taccess=read";
+        let tokens = Tokens::parse(text).unwrap();
+        let get_settings = |text| {
+            let token = tokens.find_token(text)?;
+            Some((token.is_read_only, token.max_amount, token.daily_limit))
+        };
+        assert_eq!(get_settings("full"), Some((false, None, None)));
+        assert_eq!(get_settings("limited"), Some((false, Some(Amount(5)), Some(Amount(9)))));
+        assert_eq!(get_settings("reader"), Some((true, None, None)));
+        assert_eq!(["", "#", "app", "FULL"].map(get_settings), [None; 4]);
+    }
+
+    #[test]
+    fn mistake_in_the_token_file_names_its_line_and_no_secret() {
+        for (text, expected) in [
+            ("# none", "no token"),
+            ("secret read", "line 1: word 2"),
+            ("reader secret", "line 1: word 2"),
+            ("secret\naccess=read", "line 2: it starts with a setting"),
+            ("secret daily_limit=1,000", "daily_limit is \"1,000\""),
+            ("secret access=read\nsecret", "line 2 repeats"),
+        ] {
+            let message = format!("{:#}", Tokens::parse(text).err().unwrap());
+            assert!(message.contains(expected) && !message.contains("secret"), "{message}");
+        }
+    }
+}
