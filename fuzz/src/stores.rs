@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
+use tovana_archive::Archive;
 use tovana_guard::settlement::{CheckpointData, ProvedSegment, VerifiedSegments};
 use tovana_guard::side_chain::LogId;
 use tovana_protocol::{Address, FormatVersion, NetworkId, Segment, encode, merkle};
@@ -71,7 +72,10 @@ pub const CHECKPOINT_PAGE: Target = Target {
     check_input: |input| {
         let Some((segments, end)) = join_responses(input) else { return false };
         let ((log, expected), store) = (&*LOG, Store::open(Arc::new(MemoryDisk::new(0)), None));
-        let data = CheckpointData::open(&store, NETWORK_ID).expect("the store is empty");
+        // Nothing is archived, so the directory is never accessed.
+        let archive = Archive::open(&Default::default(), NETWORK_ID, "unused".as_ref(), None);
+        let archive = archive.expect("the default config is valid");
+        let data = CheckpointData::open(&store, archive, NETWORK_ID).expect("the store is empty");
         data.insert_segments(segments).expect("the disk injects no failure");
         for index in FIRST_INDEX..end {
             let segment = data.get_segment(log, index).map(|stored| stored.segment);

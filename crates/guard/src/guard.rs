@@ -46,6 +46,7 @@ pub struct Config {
     pub keys: Keys,
     pub data_directory: PathBuf,
     pub mirror_directory: Option<PathBuf>,
+    pub archive: tovana_archive::Config,
     /// The space on the volume of `data_directory` that only the guard may use.
     pub disk_reserve_bytes: u64,
     /// An operator pays a withdrawal before a final checkpoint has it only if at most this much then
@@ -60,6 +61,7 @@ impl Config {
     pub fn validate(&self) -> anyhow::Result<()> {
         self.network.genesis.validate()?;
         check_reserve_size(self.disk_reserve_bytes)?;
+        self.archive.validate()?;
         anyhow::ensure!(
             self.kind == NodeKind::Operator || self.instant_fronting_limit == Amount::ZERO,
             "instant_fronting_limit is {}, but a watcher fronts no withdrawal; remove the option",

@@ -22,6 +22,8 @@ pub enum Duty {
     Takeover,
     Store,
     Mirror,
+    Archive,
+    ReplicaArchive,
     DiskSpace,
     Channels,
     Game,

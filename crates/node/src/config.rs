@@ -21,6 +21,8 @@ pub struct Config {
     pub data_directory: PathBuf,
     /// Gets a second copy of the data that cannot be recomputed. Keep it on another device.
     pub mirror_directory: Option<PathBuf>,
+    /// Where settled history goes once it has left the local window.
+    pub archive: tovana_archive::Config,
     /// The space on the volume of `data_directory` that only the guard may use.
     pub disk_reserve_bytes: u64,
     /// See [`tovana_guard::Config::instant_fronting_limit`].
@@ -55,6 +57,7 @@ impl Config {
             keys: self.keys.clone(),
             data_directory: self.data_directory.clone(),
             mirror_directory: self.mirror_directory.clone(),
+            archive: self.archive.clone(),
             disk_reserve_bytes: self.disk_reserve_bytes,
             instant_fronting_limit: self.instant_fronting_limit,
         }
@@ -66,6 +69,7 @@ impl Config {
             network: self.network.clone(),
             identity_seed: self.keys.identity.to_seed(),
             data_directory: self.data_directory.clone().into(),
+            archive: self.archive.clone(),
             balances_file: self.balances_file.clone().into(),
             api_listen: self.api_listen,
             tls_file: self.tls_file.clone().map(Into::into),

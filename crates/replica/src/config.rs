@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tovana_archive::Archive;
 use tovana_protocol::{BaseHeight, Digest, Genesis, SecretKey, Segment};
 use tovana_state::Tree;
 use tovana_transport::peer::Peer;
@@ -30,6 +31,8 @@ pub struct Config {
     /// Called only if there is no usable snapshot on disk.
     pub load_genesis_state: GenesisLoader,
     pub data_directory: PathBuf,
+    /// Takes the settled log and its index, once they have left the local window.
+    pub archive: Archive,
     /// Signs custody statements. Its address is the entry of `peers`, if any, that is this node.
     pub identity_key: SecretKey,
     /// Operators and candidates for a seat.

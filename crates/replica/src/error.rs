@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tovana_api::CustodyError;
+use tovana_archive::ArchiveError;
 use tovana_ledger::LedgerError;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{BaseHeight, DecodeError};
@@ -74,6 +75,9 @@ pub enum StoreError {
     Revocable { first_index: u64 },
     #[error("side chain database has lost writes to keyspace {keyspace}")]
     LostWrites { keyspace: String },
+    /// The local data is intact, so this never stops the replica.
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
     #[error("base chain store: {0}")]
     Base(String),
 }

@@ -17,6 +17,7 @@ pub struct Metrics {
     mempool_operation_count: Gauge,
     pub cached_block_count: Gauge,
     pub excluded_leader_count: Gauge,
+    pub archived_segment_count: Gauge,
     pub is_voting: Gauge,
     pub is_forked: Gauge,
     pub journal_sync_seconds: DurationHistogram,
@@ -75,6 +76,7 @@ impl Metrics {
             ("mempool_operations", "Operations in the mempool", &self.mempool_operation_count),
             ("cached_blocks", "Blocks that consensus holds or awaits", &self.cached_block_count),
             ("excluded_leaders", "Operators whose terms go to others", &self.excluded_leader_count),
+            ("archived_segments", "Segments that have left the disk", &self.archived_segment_count),
             ("is_voting", "1 while this node takes part in consensus", &self.is_voting),
             ("is_forked", "1 while the log conflicts with the settled one", &self.is_forked),
         ] {

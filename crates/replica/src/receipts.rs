@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tovana_api::batch::{BlockReceipts, SegmentReceipts};
+use tovana_archive::ArchiveError;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{
     CertifiedHeader, FormatVersion, InclusionProof, Operation, OperationId, Receipt, Segment,
@@ -12,14 +13,17 @@ use tovana_protocol::{
 };
 
 use crate::chain::Chain;
+use crate::runtime::Instant;
 use crate::segment::{HashedSegment, Position};
-use crate::store::Index;
+use crate::store::{Index, Tier};
 use crate::{StoreError, View, run_blocking, runtime};
 
 /// A reader waits for the index unless it is further behind than this.
 pub const MAX_INDEX_LAG_SEGMENTS: u64 = 4_096;
 /// A rollback can remove the segments that a reader waits for.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds what one batch of refused operations costs.
+const ARCHIVE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Chain {
@@ -84,10 +88,13 @@ impl Chain {
         if ids.is_empty() {
             return Ok(found);
         }
-        found.extend(
-            self.read_index(|chain, index, view| chain.find_in_index(index, ids, view)).await?,
-        );
-        Ok(found)
+        let read = move |chain: &Self, index: &Index, view: &View| {
+            found.extend(chain.find_in_index(index, &ids, view)?);
+            ids.retain(|id| !found.contains_key(id));
+            found.extend(chain.find_in_archive(index, ids)?);
+            Ok(found)
+        };
+        self.read_index(read).await
     }
 
     /// Returns the base transaction of each of `ids` that has executed from one.
@@ -118,13 +125,14 @@ impl Chain {
     fn find_in_index(
         &self,
         index: &Index,
-        ids: HashSet<OperationId>,
+        ids: &HashSet<OperationId>,
         view: &View,
     ) -> Result<Vec<(OperationId, Position)>, StoreError> {
         let mut candidates = Vec::new();
-        for id in ids {
-            candidates
-                .extend(index.list_candidates(&id)?.into_iter().map(|position| (id, position)));
+        for &id in ids {
+            candidates.extend(
+                index.list_candidates(&id, Tier::Local)?.into_iter().map(|position| (id, position)),
+            );
         }
         candidates.retain(|(_, position)| *position < view.get_end_position());
         // The first execution counts, so it goes into the caller's map last.
@@ -138,6 +146,31 @@ impl Chain {
                 let encoded = segment.get_operations().get(position.get_operation_index());
                 encoded.is_some_and(|encoded| OperationId::from_encoded(encoded) == *id)
             }));
+        }
+        Ok(found)
+    }
+
+    /// Each lookup takes requests to the archive, so it also tries the other `ids` in the segment that
+    /// it finds.
+    fn find_in_archive(
+        &self,
+        index: &Index,
+        mut ids: HashSet<OperationId>,
+    ) -> Result<Vec<(OperationId, Position)>, StoreError> {
+        let (mut found, start) = (Vec::new(), Instant::now());
+        for id in ids.clone() {
+            if start.elapsed() > ARCHIVE_LOOKUP_TIMEOUT {
+                return Err(ArchiveError::Busy.into());
+            } else if !ids.contains(&id) {
+                continue;
+            }
+            for candidate in index.list_candidates(&id, Tier::Archived)? {
+                let segment_index = candidate.get_segment_index();
+                let hashed = self.log.read_hashed_segment(segment_index)?;
+                let matches =
+                    hashed.operation_ids.iter().enumerate().filter(|(_, id)| ids.remove(id));
+                found.extend(matches.map(|(index, id)| (*id, Position::new(segment_index, index))));
+            }
         }
         Ok(found)
     }

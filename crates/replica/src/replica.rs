@@ -183,6 +183,11 @@ impl Replica {
         self.chain.is_rebuilding_history()
     }
 
+    /// Fails while history cannot be archived, or an archived file is known to be unreadable.
+    pub fn check_archive(&self) -> Result<(), StoreError> {
+        Ok(self.chain.check_archive()?)
+    }
+
     /// Whether the log has the final blocks that the consensus journal held at the start.
     pub fn has_recovered_journal(&self) -> bool {
         self.participation.has_recovered_journal.load(Ordering::Relaxed)

@@ -12,6 +12,7 @@ use tokio_util::task::TaskTracker;
 use tovana_ledger::schedule::TakeoverRecord;
 use tovana_protocol::SideHeight;
 
+use crate::archiving::{archive_history, retry_after_archive_errors, scrub_archive};
 use crate::chain::{Chain, write_snapshots};
 use crate::consensus::{Participation, run_operator};
 use crate::execution::preload_settled_ledgers;
@@ -139,11 +140,16 @@ impl Tasks {
         tasks.spawn("old headers", sync::fill_header_gaps(chain(), peers()));
         tasks.spawn("eviction", mempool::evict_stale_operations(chain()));
         tasks.spawn("release", maintenance::release_states(chain()));
-        tasks.spawn("indexer", maintenance::update_index(chain()));
-        tasks.spawn("statements", statements::build_statements(chain()));
+        tasks.spawn("indexer", retry_after_archive_errors(chain(), maintenance::update_index));
+        tasks
+            .spawn("statements", retry_after_archive_errors(chain(), statements::build_statements));
         tasks.spawn("log sync", maintenance::sync_log(chain()));
         tasks.spawn("snapshots", write_snapshots(chain()));
-        tasks.spawn("custody signer", custody::sign_statements(chain(), self.peers.is_operator()));
+        tasks.spawn("archiver", archive_history(chain()));
+        tasks.spawn("archive scrubber", scrub_archive(chain()));
+        let is_operator = self.peers.is_operator();
+        let sign_statements = move |chain| custody::sign_statements(chain, is_operator);
+        tasks.spawn("custody signer", retry_after_archive_errors(chain(), sign_statements));
         tasks.spawn("custody collector", custody::collect_statements(chain(), peers()));
         if let Some(config) = self.consensus.clone() {
             tasks.spawn("settled ledgers", preload_settled_ledgers(chain()));

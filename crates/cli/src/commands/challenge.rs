@@ -48,6 +48,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
         keys: unlock_keys(&arguments.key_file, arguments.passphrase_file.as_deref())?,
         data_directory: arguments.data_dir,
         mirror_directory: None,
+        archive: Default::default(),
         disk_reserve_bytes: compute_reserve_bytes(arguments.disk_reserve_mib),
         instant_fronting_limit: Default::default(),
         balances_file: arguments.network.with_file_name(BALANCES_FILE_NAME),

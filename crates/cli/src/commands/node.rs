@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, bail, ensure};
 use rustix::fs::{Access, access};
 use serde::Deserialize;
+use tovana_archive::Location;
 use tovana_client::Network;
 use tovana_guard::disk_space::DEFAULT_RESERVE_BYTES;
 use tovana_node::genesis::BALANCES_FILE_NAME;
@@ -59,6 +60,16 @@ struct Options {
     /// dispute channels. A sole watcher needs one.
     #[arg(long, value_name = "DIR")]
     mirror_dir: Option<PathBuf>,
+    /// The number of base blocks for which settled history stays on the local disk, before it moves
+    /// to the archive [default: 2880]
+    #[arg(long, value_name = "BLOCKS")]
+    archive_window_blocks: Option<u32>,
+    /// The number of log segments in one archived file: a power of two [default: 1024]
+    #[arg(long, value_name = "COUNT")]
+    archive_chunk_segments: Option<u64>,
+    #[arg(skip)]
+    #[serde(default)]
+    archive: Vec<Location>,
     /// The space on the volume of data_dir that only the guard may use, so that a full disk stops
     /// no dispute. The replica stops when no more is left. The default is 1024.
     #[arg(long, value_name = "MIB", env = "TOVANA_DISK_RESERVE_MIB")]
@@ -138,6 +149,9 @@ impl Options {
             passphrase_file: self.passphrase_file.or(resolve(file.passphrase_file)),
             data_dir: self.data_dir.or(resolve(file.data_dir)),
             mirror_dir: self.mirror_dir.or(resolve(file.mirror_dir)),
+            archive_window_blocks: self.archive_window_blocks.or(file.archive_window_blocks),
+            archive_chunk_segments: self.archive_chunk_segments.or(file.archive_chunk_segments),
+            archive: file.archive.into_iter().map(|location| location.resolve_path(path)).collect(),
             disk_reserve_mib: self.disk_reserve_mib.or(file.disk_reserve_mib),
             listen: self.listen.or(file.listen),
             tls_file: self.tls_file.or(resolve(file.tls_file)),
@@ -155,12 +169,18 @@ impl Options {
     ) -> anyhow::Result<Config> {
         let network_file = require_option(self.network, "network")?;
         let key_file = require_option(self.key_file, "key_file")?;
+        let defaults = tovana_archive::Config::default();
         Ok(Config {
             kind,
             network: Network::load(&network_file)?,
             keys: unlock_keys(&key_file, self.passphrase_file.as_deref())?,
             data_directory: require_option(self.data_dir, "data_dir")?,
             mirror_directory: self.mirror_dir,
+            archive: tovana_archive::Config {
+                locations: self.archive,
+                window_blocks: self.archive_window_blocks.unwrap_or(defaults.window_blocks),
+                chunk_segments: self.archive_chunk_segments.unwrap_or(defaults.chunk_segments),
+            },
             disk_reserve_bytes: compute_reserve_bytes(self.disk_reserve_mib),
             instant_fronting_limit: self.instant_fronting_limit.unwrap_or_default(),
             balances_file: network_file.with_file_name(BALANCES_FILE_NAME),
@@ -198,10 +218,14 @@ fn check_role(config: &Config) -> anyhow::Result<()> {
 /// Is stricter than a start, which a failed mirror must not prevent.
 fn check_directories(config: &Config) -> anyhow::Result<()> {
     let data_directory = std::path::absolute(&config.data_directory)?;
-    // The node creates `data_dir`, but not `mirror_dir`.
+    // The node creates `data_dir`, but neither `mirror_dir` nor an archive's directory.
     let ancestor = data_directory.ancestors().find(|path| path.exists());
-    for (name, path) in [("data_dir", ancestor), ("mirror_dir", config.mirror_directory.as_deref())]
-    {
+    let archives = config.archive.locations.iter().map(|location| match location {
+        Location::Directory(path) => ("archive", Some(path.as_path())),
+        Location::S3(_) => ("archive", None),
+    });
+    let directories = [("data_dir", ancestor), ("mirror_dir", config.mirror_directory.as_deref())];
+    for (name, path) in directories.into_iter().chain(archives) {
         let Some(path) = path else { continue };
         ensure!(path.is_dir(), "{name}: {} is not a directory", path.display());
         access(path, Access::WRITE_OK | Access::EXEC_OK)

@@ -62,7 +62,8 @@ impl Guard {
         let readiness = checks::Readiness {
             kind: self.kind,
             is_base_synced: self.base.is_synced(),
-            is_store_redundant: self.store.check_redundancy().is_ok(),
+            is_store_redundant: self.store.check_redundancy().is_ok()
+                && !self.settlement.data.has_archive_fault(),
             missing_graph_count: self.count_missing_graphs(),
         };
         self.cosigner.signer.get().filter(|_| readiness.can_sign())

@@ -6,6 +6,7 @@ use futures::future::BoxFuture;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+use tovana_archive::Archive;
 use tovana_chain::Follower;
 use tovana_ledger::schedule::{self, CheckpointRecord, Mode, Progress};
 use tovana_protocol::base::OutPoint;
@@ -18,6 +19,7 @@ use tovana_storage::Store;
 
 use super::CheckpointData;
 use super::archive::NodeArchive;
+use super::snapshots::SettlementDisk;
 use crate::side_chain::LedgerSummary;
 use crate::store::create_disk;
 use crate::{Config, Metrics};
@@ -80,6 +82,7 @@ pub struct SettlementHandle {
     pub(super) history: Arc<History>,
     view: watch::Sender<Arc<SettledView>>,
     pub data: Arc<CheckpointData>,
+    pub(super) disk: Arc<SettlementDisk>,
     height_gauge: Gauge,
     forced_gauge: Gauge,
 }
@@ -96,14 +99,22 @@ impl SettlementHandle {
         let load_genesis =
             Box::new(move || Ok(State::from_genesis(&genesis, load_genesis_ledger()?)));
         let network_id = config.network.genesis.compute_network_id();
-        let data = Arc::new(CheckpointData::open(store, network_id)?);
-        let archive = Arc::new(NodeArchive::new(base.clone(), data.clone()));
-        let disk = create_disk(&config.data_directory.join("settlement"))?;
-        let history = Arc::new(History::open(disk, archive, load_genesis)?);
+        let archive = Archive::open(
+            &config.archive,
+            network_id,
+            &config.data_directory,
+            store.get_mirror_root(),
+        )?;
+        let data = Arc::new(CheckpointData::open(store, archive.clone(), network_id)?);
+        let inputs = Arc::new(NodeArchive::new(base.clone(), data.clone()));
+        let files = create_disk(&config.data_directory.join("settlement"))?;
+        let disk = Arc::new(SettlementDisk::new(files, archive));
+        let history = Arc::new(History::open(disk.clone(), inputs, load_genesis)?);
         Ok(Self {
             view: watch::Sender::new(Arc::new(SettledView::from_state(history.get_head()))),
             history,
             data,
+            disk,
             height_gauge: Gauge::default(),
             forced_gauge: Gauge::default(),
         })

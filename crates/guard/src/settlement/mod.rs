@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `settlement` | Executes each finalized base block |
 //! | `settlement-files` | Scrubs the files of the prover, and saves what a move needs |
-//! | `download` | Stores the data of each pending checkpoint |
+//! | `download` | Stores the data of each pending checkpoint, and archives old data |
 //! | `demand` | Demands data that it could not download |
 //! | `demand-grant` | Lets each new cosigning watcher demand at no price |
 //! | `data-posting` | Posts demanded data |
@@ -18,6 +18,7 @@ mod handle;
 mod maintenance;
 mod posting;
 mod routes;
+mod snapshots;
 
 pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};

@@ -449,6 +449,7 @@ mod tests {
             },
             keys: Keys::from_seed([1; 32]),
             data_directory: directory.path().into(),
+            archive: Default::default(),
             mirror_directory: None,
             disk_reserve_bytes: crate::disk_space::DEFAULT_RESERVE_BYTES,
             instant_fronting_limit: Default::default(),

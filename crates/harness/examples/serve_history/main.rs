@@ -69,6 +69,7 @@ fn build_config(directory: &Path) -> anyhow::Result<Config> {
         keys: read_key_file(&directory.join("operator-1/node.key"))?,
         data_directory: directory.join("operator-1/data"),
         mirror_directory: None,
+        archive: Default::default(),
         disk_reserve_bytes: tovana_guard::disk_space::DEFAULT_RESERVE_BYTES,
         instant_fronting_limit: Default::default(),
         balances_file: directory.join("genesis").join(BALANCES_FILE_NAME),

@@ -15,7 +15,8 @@ use tovana_protocol::{Operation, Receipt};
 use tovana_transport::link::{LinkClient, LinkRequest};
 
 use super::messages::{
-    ExecuteOperation, GetHead, GetHeadVaults, ReadSegments, ReplicaStatus, SubmitOperation,
+    CheckArchive, ExecuteOperation, GetHead, GetHeadVaults, ReadSegments, ReplicaStatus,
+    SubmitOperation,
 };
 
 /// About a minute. It counts calls and not time, so that a pause of the whole node is no hang.
@@ -81,6 +82,11 @@ impl ReplicaHandle {
             let Err(error) = self.poll_head(&client, &mut vault_fetch).await else {
                 failure_count = 0;
                 health.report(Duty::Replica, anyhow::Ok(()));
+                if !self.get_status().has_archive_fault {
+                    health.report(Duty::ReplicaArchive, anyhow::Ok(()));
+                } else if let Ok(result) = client.call(&CheckArchive {}).await {
+                    health.report(Duty::ReplicaArchive, result);
+                }
                 continue;
             };
             self.mark_absent();

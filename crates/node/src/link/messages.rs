@@ -52,6 +52,7 @@ define_requests! {
     /// Is answered as soon as more than the side height differs from `known`, and soon in any case.
     GetHead { known: Option<ReplicaStatus> } -> (ReplicaStatus, LedgerSummary), timeout_seconds: 5;
     GetHeadVaults {} -> HeadVaults;
+    CheckArchive {} -> Result<(), String>, timeout_seconds: 5;
     GetNonce {} -> u64;
     GetMembership {} -> MembershipStatus;
     GetPositions {} -> Positions, timeout_seconds: 60;
@@ -105,6 +106,7 @@ pub struct ReplicaConfig {
     pub network: Network,
     pub identity_seed: [u8; 32],
     pub data_directory: OsString,
+    pub archive: tovana_archive::Config,
     pub balances_file: OsString,
     pub api_listen: SocketAddr,
     pub tls_file: Option<OsString>,
@@ -132,6 +134,7 @@ pub struct ReplicaStatus {
     pub is_voting: bool,
     pub has_recovered_journal: bool,
     pub is_rebuilding_history: bool,
+    pub has_archive_fault: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

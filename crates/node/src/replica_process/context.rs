@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+use tovana_archive::Archive;
 use tovana_chain::{BaseClient, Follower};
 use tovana_guard::side_chain::LogId;
 use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey, Segment, encode};
@@ -171,7 +172,9 @@ pub async fn open_replica(
         BaseClient::with_key(&config.network.base_url, config.network.genesis.base_finality_key);
     let base = Follower::start(client, &genesis, &follower_directory).await?;
     let key = SecretKey::from_seed(config.identity_seed);
+    let network_id = genesis.compute_network_id();
     let replica_config = tovana_replica::Config {
+        archive: Archive::open(&config.archive, network_id, config.data_directory.as_ref(), None)?,
         load_genesis_state: build_genesis_loader(genesis.clone(), (&config.balances_file).into()),
         genesis,
         data_directory: data_directory.clone(),

@@ -17,9 +17,9 @@ use super::ReplicaContext;
 use crate::checkpoint::draft;
 use crate::fronting::samples::count_withdrawals;
 use crate::link::messages::{
-    CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce,
-    GetPositions, GetStandingBond, ListRollovers, PrepareReconnection, ReadSegments, ReplicaStatus,
-    SubmitOperation, TakeEquivocationReports,
+    CheckArchive, CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics,
+    GetNonce, GetPositions, GetStandingBond, ListRollovers, PrepareReconnection, ReadSegments,
+    ReplicaStatus, SubmitOperation, TakeEquivocationReports,
 };
 use crate::link::reconnection::bind_socket;
 use crate::membership::{MembershipStatus, rollover};
@@ -43,6 +43,9 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
             let (listener, name) = bind_socket()?;
             *context.link_listener.lock() = Some(listener);
             Ok(name)
+        }),
+        route(context, async |context: ReplicaContext, CheckArchive {}| {
+            Ok(context.replica.check_archive().map_err(|error| error.to_string()))
         }),
         route_query(context, |_, view, GetHeadVaults {}| Ok(HeadVaults::from_head(&view.state))),
         route_query(context, |context, view, GetNonce {}| {
@@ -132,6 +135,7 @@ fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
         is_voting,
         has_recovered_journal,
         is_rebuilding_history: replica.is_rebuilding_history(),
+        has_archive_fault: replica.check_archive().is_err(),
     };
     (status, view)
 }

@@ -119,7 +119,7 @@ fn read_history(
     limit: usize,
 ) -> Result<HistoryPage, StoreError> {
     let list_newest =
-        |direction| index.list_positions(address, direction, 0..end).rev().take(limit + 1);
+        |direction| index.list_newest_positions(address, direction, end).take(limit + 1);
     let positions = list_newest(Direction::Sent).chain(list_newest(Direction::Received));
     let mut positions: Vec<Position> = positions.collect::<Result<_, _>>()?;
     positions.sort_unstable_by(|left, right| right.cmp(left));

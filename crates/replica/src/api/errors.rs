@@ -33,6 +33,11 @@ impl From<StoreError> for ApiError {
             | StoreError::IndexDamaged
             | StoreError::Revocable { .. }
             | StoreError::HeadersMissing => Self::new(ErrorCode::Unavailable, error),
+            // The cause names paths and hosts, so only the node's own status has it.
+            StoreError::Archive(_) => Self::new(
+                ErrorCode::Unavailable,
+                "this node cannot read its archive of old history now; retry, or ask another node",
+            ),
             _ if error.is_corrupt_table() => Self::new(ErrorCode::Unavailable, error),
             _ => Self::new(ErrorCode::Internal, error),
         }

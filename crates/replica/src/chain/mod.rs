@@ -25,6 +25,7 @@ use tovana_protocol::{
 use self::recovery::recover_state;
 use self::snapshots::Snapshots;
 pub use self::snapshots::write_snapshots;
+use crate::archiving::ArchiveStatus;
 use crate::consensus::EquivocationLog;
 use crate::custody::{Collector, Signer};
 use crate::execution::{Executor, HeadState};
@@ -60,6 +61,7 @@ pub struct Chain {
     pub log: Arc<Log>,
     pub index: IndexHandle,
     pub statements: Statements,
+    pub archive_status: ArchiveStatus,
     pub mempool: Mempool,
     pub carryover: Carryover,
     pub metrics: Metrics,
@@ -106,7 +108,7 @@ impl Chain {
     /// Loads the newest snapshot, and replays the log after it.
     pub async fn open(config: &Config, base: Follower) -> Result<Arc<Self>, StoreError> {
         std::fs::create_dir_all(&config.data_directory)?;
-        let log = Arc::new(Log::open(&config.data_directory.join("log"))?);
+        let log = Arc::new(Log::open(&config.data_directory.join("log"), &config.archive)?);
         let result = Self::recover(config, base, Arc::clone(&log)).await;
         result.inspect_err(|error| log.record_failure(error))
     }
@@ -119,7 +121,10 @@ impl Chain {
         let directory = config.data_directory.clone();
         // The log's lock shows that no other process writes here.
         tovana_storage::remove_partial_files(&directory)?;
-        let index = IndexHandle::open(directory.join("index"), &log)?;
+        // Files of the index are deleted after a merge, so no other node may share them.
+        let index_archive =
+            config.archive.open_directory(&format!("index/{}", config.identity_key.get_address()));
+        let index = IndexHandle::open(directory.join("index"), index_archive, &log)?;
         let network_id = config.genesis.compute_network_id();
         let snapshot_path = directory.join("snapshot");
         let executor = Arc::new(Executor::new(network_id, base, Arc::clone(&log), directory)?);
@@ -139,6 +144,7 @@ impl Chain {
             genesis: Arc::clone(&config.genesis),
             network_id,
             mempool: Mempool::new(config.tuning.max_pending_operations),
+            archive_status: ArchiveStatus::default(),
             carryover: Carryover::default(),
             tuning: config.tuning.clone(),
             metrics: Metrics::new(executor.failed_operations.clone()),

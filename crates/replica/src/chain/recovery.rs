@@ -23,7 +23,7 @@ impl Chain {
     /// Returns to the last block that is known to have settled. No task may be running.
     pub async fn roll_back(self: &Arc<Self>, settled_height: SideHeight) -> Result<(), StoreError> {
         drop(self.writes.write().await);
-        let head = self.log.find_last_header(self.log.get_settled_count()?, settled_height)?;
+        let head = self.log.find_truncation_head(self.log.get_settled_count()?, settled_height)?;
         let segment_count = head.as_ref().map_or(0, |head| head.certified.header.segment_count);
         tracing::warn!(segment_count, "rolling back to the settled log");
         let state =
@@ -129,7 +129,7 @@ pub(super) async fn recover_state(
             }
         };
         tracing::warn!(segment_count, "dropping the part of the log that cannot be replayed");
-        log.truncate(log.find_last_header(segment_count, SideHeight(u64::MAX))?.as_ref())?;
+        log.truncate(log.find_truncation_head(segment_count, SideHeight(u64::MAX))?.as_ref())?;
     }
 }
 

@@ -82,6 +82,11 @@ impl Snapshots {
         self.save_snapshot(snapshot)
     }
 
+    /// Returns the segment count from which a restart replays. Blocks while a snapshot is written.
+    pub fn count_saved_segments(&self) -> u64 {
+        *self.saved_segment_count.lock()
+    }
+
     /// Does nothing if the snapshot on disk is newer.
     fn save_snapshot(&self, snapshot: &Snapshot) -> Result<(), StoreError> {
         let mut saved_count = self.saved_segment_count.lock();

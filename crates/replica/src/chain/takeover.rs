@@ -57,8 +57,12 @@ impl Chain {
     /// without headers, and the header of that takeover.
     pub fn list_header_gaps(&self) -> Result<Vec<(Header, Header)>, StoreError> {
         let mut gaps = Vec::new();
-        for takeover in self.list_takeover_headers() {
-            let Some(index) = takeover.segment_count.checked_sub(1) else { continue };
+        let archived_count = self.log.count_archived_segments();
+        // Archived files never change, so a gap in them stays.
+        for takeover in
+            self.list_takeover_headers().into_iter().filter(|it| it.segment_count > archived_count)
+        {
+            let index = takeover.segment_count - 1;
             let covering = self.log.list_headers(index).next().transpose()?;
             if covering.is_some_and(|record| record.certified.header == takeover) {
                 let last = self.log.find_last_header(index, SideHeight(u64::MAX))?;

@@ -1,7 +1,8 @@
 //! Finds operations by identifier, sender or recipient, and holds the statement entries.
 //!
 //! The index is derived from the log and written behind it, so no receipt waits for it. A key is
-//! `kind || 11-byte prefix || position`; a reader checks the operation at the position.
+//! `kind || 11-byte prefix || position`; a reader checks the operation at the position. Old keys and
+//! statement entries are in the archive.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,30 +13,35 @@ use fjall::compaction::Leveled;
 use fjall::config::CompressionPolicy;
 use fjall::{CompressionType, Database, Guard, Keyspace, PersistMode, Slice};
 use itertools::Itertools as _;
+use tovana_archive::{Archive, Order};
 use tovana_ledger::statement::{Entry, SegmentEntries};
 use tovana_protocol::base::{TransactionPosition, Txid};
-use tovana_protocol::{Address, Digest, Operation, OperationId, decode, encode};
+use tovana_protocol::{Address, Digest, Operation, OperationId, encode};
 
+use super::archived_index::{ArchivedPart, ExpiredKeys};
 use super::continuity::Continuity;
-use super::{Log, MIB, build_keyspace_options, open_database, read_value};
+use super::{Log, MIB, build_keyspace_options, open_filtered_database, read_value};
 use crate::StoreError;
 use crate::execution::PostedOperation;
 use crate::segment::Position;
 
 const PREFIX_BYTES: usize = 11;
 /// Keys and values of up to 20 bytes need no allocation in the database.
-const KEY_BYTES: usize = 1 + PREFIX_BYTES + size_of::<u64>();
+pub(super) const KEY_BYTES: usize = 1 + PREFIX_BYTES + size_of::<u64>();
 const CURSOR_KEY: &[u8] = &[u8::MAX];
+const ENTRIES_NAME: &str = "entries";
+const SUBJECTS_NAME: &str = "statement-subjects-1";
 const MIN_TABLE_ENTRIES: usize = 65_536;
-const ID_KIND: u8 = 0;
+pub(super) const ID_KIND: u8 = 0;
 /// The keys of these two kinds have the first position of a segment with a statement entry.
 const ACCOUNT_KIND: u8 = 3;
 const TXID_KIND: u8 = 4;
-/// Its keys have a whole operation identifier, and no position.
+/// Its keys have a whole operation identifier, and no position. They are never archived.
 const POSTED_KIND: u8 = 5;
 
 pub type SegmentIndexes = Box<dyn Iterator<Item = Result<u64, StoreError>>>;
-type Key = [u8; KEY_BYTES];
+type Scan = Box<dyn Iterator<Item = Result<(Position, u64), StoreError>>>;
+pub(super) type Key = [u8; KEY_BYTES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -43,37 +49,52 @@ pub enum Direction {
     Received = 2,
 }
 
+/// Which keys a lookup reads. Keys only move to the archive, so two lookups in this order miss none.
+#[derive(Clone, Copy)]
+pub enum Tier {
+    Local,
+    Archived,
+}
+
 pub struct Index {
-    database: Database,
+    pub(super) database: Database,
     entries: Keyspace,
     /// A segment's first position to its [`SegmentEntries`].
-    statements: Keyspace,
+    pub(super) statements: Keyspace,
     /// The keys of the accounts and base transactions in `statements`.
-    subjects: Keyspace,
-    continuity: Continuity,
+    pub(super) subjects: Keyspace,
+    pub(super) continuity: Continuity,
+    pub(super) archived: ArchivedPart,
 }
 
 impl Index {
-    pub(super) fn open(directory: &Path) -> Result<Self, StoreError> {
-        let database = open_database(directory)?;
+    pub(super) fn open(directory: &Path, archive: &Archive) -> Result<Self, StoreError> {
+        let expired_keys = ExpiredKeys::default();
+        let filter = Arc::new(expired_keys.clone());
+        let database = open_filtered_database(directory, move |name| {
+            [ENTRIES_NAME, SUBJECTS_NAME].contains(&name).then(|| filter.clone() as _)
+        })?;
         let build_options = || build_keyspace_options().compaction_strategy(build_strategy());
-        let entries = database.keyspace("entries", build_options)?;
+        let entries = database.keyspace(ENTRIES_NAME, build_options)?;
         let statements = database.keyspace("statements-1", || {
             build_keyspace_options()
                 .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
         })?;
-        let subjects = database.keyspace("statement-subjects-1", build_keyspace_options)?;
+        let subjects = database.keyspace(SUBJECTS_NAME, build_keyspace_options)?;
         let continuity = Continuity::open(&[&entries, &statements, &subjects])?;
-        Ok(Self { database, entries, statements, subjects, continuity })
+        let archived = ArchivedPart::open(archive, &subjects, expired_keys)?;
+        Ok(Self { database, entries, statements, subjects, continuity, archived })
     }
 
     /// Fails unless both parts describe a prefix of `log`. A part that is ahead of it after a power
-    /// loss may describe blocks that a takeover drops.
+    /// loss may describe blocks that a takeover drops. Archived segments have settled, so a part that
+    /// ends in them needs no check.
     pub(super) fn check_cursors(&self, log: &Log) -> Result<(), StoreError> {
         for keyspace in [&self.entries, &self.subjects] {
             let (segment_count, log_root) = read_cursor(keyspace)?;
             if segment_count > log.get_extent().count_contiguous()
-                || log.compute_root(segment_count)? != log_root
+                || (segment_count > log.count_archived_segments()
+                    && log.compute_root(segment_count)? != log_root)
             {
                 return Err(StoreError::Missing { kind: "indexed segment", index: segment_count });
             }
@@ -96,27 +117,7 @@ impl Index {
     }
 
     pub fn insert_segments(&self, log: &Log, range: Range<u64>) -> Result<(), StoreError> {
-        // Only the keys of senders have a value, the nonce.
-        let mut entries: Vec<(Key, [u8; 8])> = Vec::new();
-        for segment_index in range.clone() {
-            let hashed = log.read_hashed_segment(segment_index)?;
-            for (index, bytes) in hashed.segment.get_operations().iter().enumerate() {
-                let position = Position::new(segment_index, index);
-                entries
-                    .push((build_key(ID_KIND, &hashed.operation_ids[index].0, position), [0; 8]));
-                let (transfer, signed) = match Operation::decode(bytes) {
-                    Ok(Operation::Signed(signed)) => (signed.action.get_transfer(), signed),
-                    Ok(Operation::SkipAction(signed)) => (None, *signed),
-                    _ => continue,
-                };
-                let key = build_key(Direction::Sent as u8, &signed.sender.0, position);
-                entries.push((key, signed.nonce.to_le_bytes()));
-                if let Some((recipient, _)) = transfer {
-                    let key = build_key(Direction::Received as u8, &recipient.0, position);
-                    entries.push((key, [0; 8]));
-                }
-            }
-        }
+        let mut entries = list_operation_keys(log, range.clone())?;
         entries.sort_unstable_by_key(|(key, _)| to_sort_key(key));
         let is_large = entries.len() >= MIN_TABLE_ENTRIES;
         let mut entries = (entries.into_iter())
@@ -136,9 +137,16 @@ impl Index {
         self.continuity.commit_batch(batch).map_err(blame_index)
     }
 
-    /// Lists the positions that may hold the operation.
-    pub fn list_candidates(&self, id: &OperationId) -> Result<Vec<Position>, StoreError> {
-        self.scan(ID_KIND, &id.0, 0..u64::MAX).map(decode_position).collect()
+    /// Lists the positions in `tier` that may hold the operation.
+    pub fn list_candidates(
+        &self,
+        id: &OperationId,
+        tier: Tier,
+    ) -> Result<Vec<Position>, StoreError> {
+        let range = self.get_positions(tier);
+        self.scan(ID_KIND, &id.0, range, Order::Ascending)
+            .map_ok(|(position, _)| position)
+            .collect()
     }
 
     /// Lists the positions in `range` that may hold an operation from or to `address`.
@@ -147,8 +155,18 @@ impl Index {
         address: &Address,
         direction: Direction,
         range: Range<u64>,
-    ) -> impl DoubleEndedIterator<Item = Result<Position, StoreError>> + use<> {
-        self.scan(direction as u8, &address.0, range).map(decode_position)
+    ) -> impl Iterator<Item = Result<Position, StoreError>> + use<> {
+        self.scan(direction as u8, &address.0, range, Order::Ascending).map_ok(|it| it.0)
+    }
+
+    /// As [`Self::list_positions`], from `end` downwards.
+    pub fn list_newest_positions(
+        &self,
+        address: &Address,
+        direction: Direction,
+        end: u64,
+    ) -> impl Iterator<Item = Result<Position, StoreError>> + use<> {
+        self.scan(direction as u8, &address.0, 0..end, Order::Descending).map_ok(|it| it.0)
     }
 
     /// Bisects the positions below `end`, because an account's nonces ascend along the log.
@@ -158,28 +176,45 @@ impl Index {
         nonce: u64,
         end: Position,
     ) -> Result<Option<Position>, StoreError> {
+        // The first probe is at the start of the local keys, so a recent nonce needs no archive.
+        let mut first_probe = Some(self.get_positions(Tier::Local).start).filter(|it| *it < end.0);
         let mut range = 0..end.0;
         while !range.is_empty() {
-            let middle = range.start.midpoint(range.end);
-            let Some(entry) = self.scan(Direction::Sent as u8, &sender.0, middle..range.end).next()
-            else {
-                range.end = middle;
-                continue;
-            };
-            let (key, value) = entry.into_inner().map_err(blame_index)?;
-            match decode::<u64>(&value).map_err(blame_index)?.cmp(&nonce) {
-                std::cmp::Ordering::Equal => return Ok(Some(parse_position(&key))),
-                std::cmp::Ordering::Less => range.start = parse_position(&key).0 + 1,
-                std::cmp::Ordering::Greater => range.end = middle,
+            let middle = first_probe.take().unwrap_or(range.start.midpoint(range.end));
+            let mut entries =
+                self.scan(Direction::Sent as u8, &sender.0, middle..range.end, Order::Ascending);
+            match entries.next().transpose()? {
+                Some((position, found)) if found == nonce => return Ok(Some(position)),
+                Some((position, found)) if found < nonce => range.start = position.0 + 1,
+                _ => range.end = middle,
             }
         }
         Ok(None)
     }
 
-    fn scan(&self, kind: u8, subject: &[u8; 32], range: Range<u64>) -> fjall::Iter {
-        let [start, end] = [range.start, range.end.max(range.start)]
-            .map(|position| build_key(kind, subject, Position(position)));
-        self.entries.range(start..end)
+    fn get_positions(&self, tier: Tier) -> Range<u64> {
+        let boundary = self.archived.get_value().get_end_position();
+        match tier {
+            Tier::Local => boundary..u64::MAX,
+            Tier::Archived => 0..boundary,
+        }
+    }
+
+    /// Lists positions with their values. It reads the archive only if it is advanced to archived ones.
+    fn scan(&self, kind: u8, subject: &[u8; 32], range: Range<u64>, order: Order) -> Scan {
+        let is_operation_kind = kind < ACCOUNT_KIND;
+        let keyspace = if is_operation_kind { &self.entries } else { &self.subjects };
+        // The lock keeps the keys from expiring before the scan has its snapshot.
+        let archived = self.archived.lock_value();
+        let start = range.start.max(archived.get_end_position());
+        let [first, end] =
+            [start, range.end.max(start)].map(|it| build_key(kind, subject, Position(it)));
+        let local = keyspace.range(first..end).map(decode_key_and_value);
+        let archived = archived.scan_subject(&self.archived.archive, &first, range, order);
+        match order {
+            Order::Ascending => Box::new(archived.chain(local)),
+            Order::Descending => Box::new(local.rev().chain(archived)),
+        }
     }
 }
 
@@ -199,10 +234,7 @@ impl Index {
         for (segment_index, entries) in (first_index..).zip(segments) {
             let position = Position::new(segment_index, 0);
             batch.insert(&self.statements, position.0.to_be_bytes(), encode(entries));
-            for Entry { change, cause } in entries.list_other_entries() {
-                keys.insert(build_key(ACCOUNT_KIND, &change.account.0, position));
-                keys.extend(cause.txid.map(|txid| build_key(TXID_KIND, &txid.0, position)));
-            }
+            keys.extend(list_statement_keys(entries, position));
         }
         keys.into_iter().for_each(|key| batch.insert(&self.subjects, key, Slice::empty()));
         let cursor = encode_cursor(log, first_index + segments.len() as u64)?;
@@ -235,18 +267,16 @@ impl Index {
     pub fn read_statements(&self, index: u64) -> Result<SegmentEntries, StoreError> {
         let missing = StoreError::Missing { kind: "statement entries of segment", index };
         let entries = read_value(&self.statements, Position::new(index, 0).0.to_be_bytes());
-        entries.and_then(|entries| entries.ok_or(missing)).map_err(blame_index)
+        match entries.map_err(blame_index)? {
+            None => self.archived.read_statements(index)?.ok_or_else(|| blame_index(missing)),
+            Some(entries) => Ok(entries),
+        }
     }
 
     /// Lists the segments in `range` that may have an entry of `account`.
     pub fn list_account_segments(&self, account: &Address, range: Range<u64>) -> SegmentIndexes {
-        let sources = [
-            (&self.entries, Direction::Sent as u8),
-            (&self.entries, Direction::Received as u8),
-            (&self.subjects, ACCOUNT_KIND),
-        ];
-        let lists =
-            sources.map(|(keyspace, kind)| list_segments(keyspace, kind, &account.0, &range));
+        let kinds = [Direction::Sent as u8, Direction::Received as u8, ACCOUNT_KIND];
+        let lists = kinds.map(|kind| self.list_segments(kind, &account.0, &range));
         // An error sorts first, so it is never left behind the end of a page.
         let merged =
             lists.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
@@ -255,19 +285,53 @@ impl Index {
 
     /// Lists the segments in `range` that may have an entry with `txid`.
     pub fn list_txid_segments(&self, txid: &Txid, range: Range<u64>) -> SegmentIndexes {
-        list_segments(&self.subjects, TXID_KIND, &txid.0, &range)
+        self.list_segments(TXID_KIND, &txid.0, &range)
+    }
+
+    fn list_segments(&self, kind: u8, subject: &[u8; 32], range: &Range<u64>) -> SegmentIndexes {
+        let [start, end] = [range.start, range.end].map(|index| Position::new(index, 0).0);
+        let entries = self.scan(kind, subject, start..end, Order::Ascending);
+        Box::new(entries.map_ok(|(position, _)| position.get_segment_index()))
     }
 }
 
-fn list_segments(
-    keyspace: &Keyspace,
-    kind: u8,
-    subject: &[u8; 32],
-    range: &Range<u64>,
-) -> SegmentIndexes {
-    let [start, end] = [range.start, range.end.max(range.start)]
-        .map(|index| build_key(kind, subject, Position::new(index, 0)));
-    Box::new(keyspace.range(start..end).map(decode_position).map_ok(Position::get_segment_index))
+/// Lists the keys of the operations in the segments `range`. Only those of senders have a value, the
+/// nonce.
+pub(super) fn list_operation_keys(
+    log: &Log,
+    range: Range<u64>,
+) -> Result<Vec<(Key, [u8; 8])>, StoreError> {
+    let mut entries: Vec<(Key, [u8; 8])> = Vec::new();
+    for segment_index in range {
+        let hashed = log.read_hashed_segment(segment_index)?;
+        for (index, bytes) in hashed.segment.get_operations().iter().enumerate() {
+            let position = Position::new(segment_index, index);
+            entries.push((build_key(ID_KIND, &hashed.operation_ids[index].0, position), [0; 8]));
+            let (transfer, signed) = match Operation::decode(bytes) {
+                Ok(Operation::Signed(signed)) => (signed.action.get_transfer(), signed),
+                Ok(Operation::SkipAction(signed)) => (None, *signed),
+                _ => continue,
+            };
+            let key = build_key(Direction::Sent as u8, &signed.sender.0, position);
+            entries.push((key, signed.nonce.to_le_bytes()));
+            if let Some((recipient, _)) = transfer {
+                let key = build_key(Direction::Received as u8, &recipient.0, position);
+                entries.push((key, [0; 8]));
+            }
+        }
+    }
+    Ok(entries)
+}
+
+/// `position` is the first of the segment that has `entries`. A key may repeat.
+pub(super) fn list_statement_keys(
+    entries: &SegmentEntries,
+    position: Position,
+) -> impl Iterator<Item = Key> {
+    entries.list_other_entries().flat_map(move |Entry { change, cause }| {
+        let txid_key = cause.txid.map(|txid| build_key(TXID_KIND, &txid.0, position));
+        txid_key.into_iter().chain([build_key(ACCOUNT_KIND, &change.account.0, position)])
+    })
 }
 
 /// Keys are random, so each merge rewrites the whole level below. A small first level and a small
@@ -294,12 +358,14 @@ fn to_sort_key(key: &Key) -> (u128, u32) {
     (u128::from_be_bytes(high), u32::from_be_bytes([first, second, third, fourth]))
 }
 
-fn parse_position(key: &[u8]) -> Position {
+pub(super) fn parse_position(key: &[u8]) -> Position {
     Position(key.last_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes)))
 }
 
-fn decode_position(entry: Guard) -> Result<Position, StoreError> {
-    Ok(parse_position(&entry.key().map_err(blame_index)?))
+/// An empty value counts as 0.
+fn decode_key_and_value(entry: Guard) -> Result<(Position, u64), StoreError> {
+    let (key, value) = entry.into_inner().map_err(blame_index)?;
+    Ok((parse_position(&key), value.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes))))
 }
 
 /// Returns the number of segments that `keyspace` covers, and their root.
@@ -312,6 +378,6 @@ fn encode_cursor(log: &Log, segment_count: u64) -> Result<Vec<u8>, StoreError> {
 }
 
 /// Tells a failure of the index from one of the log, which most readers use too.
-fn blame_index(error: impl Into<StoreError>) -> StoreError {
+pub(super) fn blame_index(error: impl Into<StoreError>) -> StoreError {
     StoreError::Index(Box::new(error.into()))
 }

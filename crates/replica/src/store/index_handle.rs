@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
+use tovana_archive::Archive;
 use tovana_chain::remove_directory;
 
 use super::{Index, Log};
@@ -13,6 +14,7 @@ use crate::StoreError;
 
 pub struct IndexHandle {
     directory: PathBuf,
+    pub archive: Archive,
     /// `None` after a failed replacement.
     index: RwLock<Option<Index>>,
     /// The first failure of the current index.
@@ -23,8 +25,9 @@ pub struct IndexHandle {
 
 impl IndexHandle {
     /// Starts from an empty index unless the stored one is intact, and describes a prefix of `log`.
-    pub fn open(directory: PathBuf, log: &Log) -> Result<Self, StoreError> {
-        let open = || Index::open(&directory).and_then(|it| it.check_cursors(log).map(|()| it));
+    pub fn open(directory: PathBuf, archive: Archive, log: &Log) -> Result<Self, StoreError> {
+        let open =
+            || Index::open(&directory, &archive).and_then(|it| it.check_cursors(log).map(|()| it));
         // The library panics on some corrupt files.
         let index = match catch_unwind(AssertUnwindSafe(open)) {
             Ok(Ok(index)) => index,
@@ -32,11 +35,11 @@ impl IndexHandle {
                 let error = result.ok().and_then(Result::err).map(|error| error.to_string());
                 tracing::warn!(error, "rebuilding the history index");
                 remove_directory(&directory)?;
-                Index::open(&directory)?
+                Index::open(&directory, &archive)?
             }
         };
         let (damage, is_repair) = Default::default();
-        Ok(Self { directory, index: Some(index).into(), damage, is_repair })
+        Ok(Self { directory, archive, index: Some(index).into(), damage, is_repair })
     }
 
     fn lock_index(&self) -> Result<MappedRwLockReadGuard<'_, Index>, StoreError> {
@@ -78,7 +81,7 @@ impl IndexHandle {
         *index = None;
         reset_progress();
         remove_directory(&self.directory)?;
-        *index = Some(Index::open(&self.directory)?);
+        *index = Some(Index::open(&self.directory, &self.archive)?);
         self.damage.send_replace(None);
         Ok(())
     }

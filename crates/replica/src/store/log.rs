@@ -1,7 +1,10 @@
 //! The finalized log: segments, their Merkle tree, and the certified headers that cover them.
+//!
+//! Reads of what has left the database go to the archive.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,6 +13,7 @@ use fjall::{Database, Guard, Keyspace, KvSeparationOptions, PersistMode};
 use parking_lot::RwLock;
 use tokio::sync::{SetOnce, watch};
 use tovana_api::{CommitteeChange, CustodyStatement};
+use tovana_archive::{Archive, ChunkTree};
 use tovana_chain::remove_directory;
 use tovana_protocol::{
     BaseHeight, CertifiedHeader, Committee, Digest, Segment, SideHeight, StateCommitment, encode,
@@ -17,6 +21,7 @@ use tovana_protocol::{
 };
 use tovana_storage::{FileAccess, write_file_atomically};
 
+use super::archived_log::list_archived_headers;
 use super::continuity::{Continuity, MARKER_PREFIX};
 use super::{build_keyspace_options, decode_entry, open_database, read_value};
 use crate::execution::LogState;
@@ -25,6 +30,7 @@ use crate::{AuditCursor, StoreError};
 
 pub(super) const HEAD_KEY: &[u8] = b"head";
 pub(super) const GAP_KEY: &[u8] = b"gap";
+pub(super) const CHUNKS_KEY: &[u8] = b"archive";
 const TAKEOVER_PREFIX: &[u8] = b"takeover";
 const CUSTODY_KEY: &[u8] = b"custody";
 const SETTLED_KEY: &[u8] = b"settled";
@@ -95,11 +101,14 @@ pub struct Log {
     pub(super) headers: Keyspace,
     /// Epoch to the [`CommitteeChange`] that ended it.
     pub(super) epochs: Keyspace,
-    /// The head, the gap, the settled count, the last custody statement, each takeover, and the
-    /// index of each segment with an invalid signature.
+    /// The head, the gap, the settled count, the last custody statement, the archived chunks, each
+    /// takeover, and the index of each segment with an invalid signature.
     pub(super) metadata: Keyspace,
     /// Log root, segment count and index to the segment and its proof.
     forks: Keyspace,
+    pub archive: Archive,
+    /// It grows before rows are deleted, so a reader that misses a row finds it here.
+    pub(super) chunks: RwLock<Arc<ChunkTree>>,
     pub(super) continuity: Continuity,
     pub(super) extent: watch::Sender<Extent>,
     pub(super) recent_segments: RwLock<VecDeque<(u64, Arc<HashedSegment>)>>,
@@ -111,9 +120,9 @@ pub struct Log {
 impl Log {
     /// Starts from an empty log if the stored one is damaged, because peers and the consensus
     /// journal supply it again. The damaged one is renamed.
-    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+    pub fn open(directory: &Path, archive: &Archive) -> Result<Self, StoreError> {
         // The library panics on some corrupt files.
-        let error = match std::panic::catch_unwind(|| Self::open_stored(directory)) {
+        let error = match catch_unwind(AssertUnwindSafe(|| Self::open_stored(directory, archive))) {
             Ok(Err(error)) if error.is_corruption() => Some(error.to_string()),
             Ok(result) => return result,
             Err(_) => None,
@@ -122,10 +131,10 @@ impl Log {
         tracing::warn!(error, path = %damaged_directory.display(), "moving the damaged log aside");
         remove_directory(&damaged_directory)?;
         std::fs::rename(directory, damaged_directory)?;
-        Self::open_stored(directory)
+        Self::open_stored(directory, archive)
     }
 
-    fn open_stored(directory: &Path) -> Result<Self, StoreError> {
+    fn open_stored(directory: &Path, archive: &Archive) -> Result<Self, StoreError> {
         let database = open_database(directory)?;
         // Compaction then moves only keys, and never rewrites a segment.
         let build_blob_options =
@@ -135,7 +144,10 @@ impl Log {
         let headers = database.keyspace("headers", build_keyspace_options)?;
         let epochs = database.keyspace("epochs", build_keyspace_options)?;
         let metadata = database.keyspace("metadata", build_keyspace_options)?;
+        let chunks = read_value(&metadata, CHUNKS_KEY)?.unwrap_or_else(|| ChunkTree::new(archive));
         let log = Self {
+            archive: archive.clone(),
+            chunks: RwLock::new(Arc::new(chunks)),
             continuity: Continuity::open(&[&segments, &nodes, &headers, &epochs, &metadata])?,
             segments,
             nodes,
@@ -187,7 +199,7 @@ impl Log {
         record_corruption(&self.corruption, read_value(keyspace, key))
     }
 
-    fn decode_entry<T: BorshDeserialize>(&self, entry: Guard) -> Result<T, StoreError> {
+    pub(super) fn decode_entry<T: BorshDeserialize>(&self, entry: Guard) -> Result<T, StoreError> {
         record_corruption(&self.corruption, decode_entry(entry))
     }
 
@@ -214,11 +226,16 @@ impl Log {
         index: u64,
     ) -> impl Iterator<Item = Result<HeaderRecord, StoreError>> + use<> {
         let corruption = Arc::clone(&self.corruption);
-        let entries = self.headers.range(index.saturating_add(1).to_be_bytes()..MARKER_PREFIX);
-        entries.map(move |entry| record_corruption(&corruption, decode_entry(entry)))
+        // The lock keeps the rows from being deleted before the scan has its snapshot.
+        let chunks = self.chunks.read();
+        let first_key = index.max(chunks.count_segments()).saturating_add(1);
+        let entries = self.headers.range(first_key.to_be_bytes()..MARKER_PREFIX);
+        list_archived_headers(self.archive.clone(), Arc::clone(&chunks), index)
+            .chain(entries.map(move |entry| record_corruption(&corruption, decode_entry(entry))))
     }
 
     /// Returns the newest header that adds a segment, and is within both limits and before any gap.
+    /// Of the archived headers, it finds only the last.
     pub fn find_last_header(
         &self,
         max_segment_count: u64,
@@ -232,6 +249,17 @@ impl Log {
             }
         }
         Ok(None)
+    }
+
+    /// As [`Self::find_last_header`], for [`Self::truncate`]. The log cannot end inside its archived
+    /// part, so it would have to start again from genesis.
+    pub fn find_truncation_head(
+        &self,
+        max_segment_count: u64,
+        max_height: SideHeight,
+    ) -> Result<Option<HeaderRecord>, StoreError> {
+        let head = self.find_last_header(max_segment_count, max_height)?;
+        Ok(head.filter(|it| it.certified.header.segment_count >= self.count_archived_segments()))
     }
 
     /// Returns the number of segments that are known to be those of the settled log.
@@ -280,7 +308,7 @@ impl Log {
         self.set_metadata(AUDIT_KEY, cursor)
     }
 
-    /// Durably removes all that follows `head`, which [`Self::find_last_header`] returned.
+    /// Durably removes all that follows `head`, which [`Self::find_truncation_head`] returned.
     pub fn truncate(&self, head: Option<&HeaderRecord>) -> Result<(), StoreError> {
         let segment_count = head.map_or(0, |head| head.certified.header.segment_count);
         let epoch = head.map_or(0, |head| head.certified.header.epoch);
@@ -306,7 +334,10 @@ impl Log {
         batch.insert(&self.metadata, SETTLED_KEY, encode(&settled_count));
         match head {
             Some(head) => batch.insert(&self.metadata, HEAD_KEY, encode(head)),
-            None => batch.remove(&self.metadata, HEAD_KEY),
+            None => {
+                [HEAD_KEY, CHUNKS_KEY].into_iter().for_each(|it| batch.remove(&self.metadata, it));
+                *self.chunks.write() = Arc::new(ChunkTree::new(&self.archive));
+            }
         }
         self.continuity.commit_batch(batch)?;
         self.recent_segments.write().clear();
@@ -333,7 +364,12 @@ impl Log {
     }
 
     pub fn get_segment(&self, index: u64) -> Result<Option<Segment>, StoreError> {
-        self.read_value(&self.segments, index.to_be_bytes())
+        match self.read_value(&self.segments, index.to_be_bytes())? {
+            None if index < self.count_archived_segments() => {
+                Ok(Some(self.get_chunks().read_segment(&self.archive, index)?))
+            }
+            segment => Ok(segment),
+        }
     }
 
     /// Lists the newest segments with their indexes, oldest first.
@@ -361,8 +397,13 @@ impl Log {
     }
 
     pub fn read_digests(&self, range: Range<u64>) -> Result<Vec<Digest>, StoreError> {
-        let keys = build_node_key(0, range.start)..build_node_key(0, range.end);
-        self.nodes.range(keys).map(|it| self.decode_entry(it)).collect()
+        let chunks = self.chunks.read();
+        let local_start = chunks.count_segments().min(range.end).max(range.start);
+        let entries =
+            self.nodes.range(build_node_key(0, local_start)..build_node_key(0, range.end));
+        drop(chunks);
+        let archived = (range.start..local_start).map(|index| self.read_node(0, index));
+        archived.chain(entries.map(|it| self.decode_entry(it))).collect()
     }
 
     /// Proves segment `index` against the root of the first `segment_count` segments.
@@ -371,14 +412,12 @@ impl Log {
         index: u64,
         segment_count: u64,
     ) -> Result<merkle::Proof, StoreError> {
-        let mut failure = None;
+        let mut result = Ok(());
         let proof = merkle::Proof::build(index, segment_count, &mut |level, index| {
-            self.read_node(level, index).unwrap_or_else(|error| {
-                failure = Some(error);
-                Digest::ZERO
-            })
+            let node = result.clone().and_then(|()| self.read_node(level, index));
+            node.map_err(|error| result = Err(error)).unwrap_or(Digest::ZERO)
         });
-        failure.map_or(Ok(proof), Err)
+        result.map(|()| proof)
     }
 
     /// Returns the root of the first `segment_count` segments, which the log must hold.
@@ -396,8 +435,12 @@ impl Log {
     }
 
     fn read_node(&self, level: u32, index: u64) -> Result<Digest, StoreError> {
-        self.read_value(&self.nodes, build_node_key(level, index))?
-            .ok_or(StoreError::Missing { kind: "Merkle node", index })
+        match self.read_value(&self.nodes, build_node_key(level, index))? {
+            None if index < self.count_archived_segments() >> level => {
+                Ok(self.get_chunks().read_merkle_node(&self.archive, level, index)?)
+            }
+            node => node.ok_or(StoreError::Missing { kind: "Merkle node", index }),
+        }
     }
 
     /// Only version 0.1.0 stored forks here. The guard copies them from here into its own store.

@@ -1,6 +1,10 @@
 //! Everything that a replica keeps on disk, except the consensus engine's own journals.
 
+mod archived_index;
+mod archived_log;
 mod batch;
+#[cfg(test)]
+mod benchmark;
 mod continuity;
 mod index;
 mod index_handle;
@@ -9,15 +13,18 @@ mod repair;
 pub mod snapshot;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use fjall::compaction::filter::Factory;
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions};
 use tovana_protocol::decode;
 use tovana_storage::{create_atomically, verify_manifests};
 
+pub use self::archived_index::ArchivedIndex;
 pub use self::batch::{Commit, LogBatch};
-pub use self::index::{Direction, Index};
+pub use self::index::{Direction, Index, Tier};
 pub use self::index_handle::IndexHandle;
 pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log, TakeoverStart};
 use crate::StoreError;
@@ -26,6 +33,15 @@ const MIB: u64 = 1024 * 1024;
 const MAX_MEMTABLE_BYTES: u64 = 6 * MIB;
 
 fn open_database(directory: &Path) -> Result<Database, StoreError> {
+    open_filtered_database(directory, |_| None)
+}
+
+/// `get_filter` returns the compaction filter of the keyspace with a given name.
+fn open_filtered_database(
+    directory: &Path,
+    get_filter: impl Fn(&str) -> Option<Arc<dyn Factory>> + Send + Sync + 'static,
+) -> Result<Database, StoreError> {
+    let get_filter = Arc::new(get_filter);
     create_atomically(directory, |path| {
         Database::builder(path).worker_threads(1).open().map(drop)
     })?;
@@ -36,6 +52,7 @@ fn open_database(directory: &Path) -> Result<Database, StoreError> {
             .max_journaling_size(128 * MIB)
             // Keys, signatures and digests do not compress.
             .journal_compression(CompressionType::None)
+            .with_compaction_filter_factories(get_filter.clone())
             .worker_threads(1)
             .open()
     };

@@ -63,7 +63,9 @@ async fn wait_for_conflict(chain: &Arc<Chain>, peers: &Peers) -> Result<LogPosit
 
 /// Returns `false` if the followed log does not begin with `settled`.
 fn record_settled(chain: &Chain, settled: LogId) -> Result<bool, StoreError> {
-    let is_followed = chain.log.compute_root(settled.segment_count)? == settled.root;
+    // Only the settled log is archived. A guard that replays the past names such positions again.
+    let is_followed = settled.segment_count <= chain.log.count_archived_segments()
+        || chain.log.compute_root(settled.segment_count)? == settled.root;
     if is_followed && settled.segment_count > chain.log.get_settled_count()? {
         chain.log.set_settled_count(settled.segment_count)?;
     }

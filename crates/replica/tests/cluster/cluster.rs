@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
+use tovana_archive::Archive;
 use tovana_base::{BaseConfig, BaseNode};
 use tovana_chain::{BaseClient, Follower};
 use tovana_client::{Client, Network, NodeEntry};
@@ -32,6 +33,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub peers: watch::Sender<Vec<Peer>>,
     pub tuning: Tuning,
+    pub archive: tovana_archive::Config,
     base_config: BaseConfig,
     directory: TempDir,
 }
@@ -106,6 +108,7 @@ impl Cluster {
                 min_coded_block_bytes: 1_000,
                 ..Tuning::default()
             },
+            archive: tovana_archive::Config::default(),
             base_config: BaseConfig::for_test(Vec::new()),
             directory: TempDir::new().unwrap(),
         };
@@ -139,10 +142,12 @@ impl Cluster {
     pub async fn start_node(&mut self, index: usize) {
         let (node, directory) = (&self.nodes[index], self.get_directory(index));
         let genesis_state = self.ledger.state.clone();
+        let network_id = self.ledger.genesis.compute_network_id();
         let config = Config {
             genesis: Arc::new(self.ledger.genesis.clone()),
             load_genesis_state: Arc::new(move || Ok(genesis_state.clone())),
             data_directory: directory.clone(),
+            archive: Archive::open(&self.archive, network_id, &directory, None).unwrap(),
             identity_key: node.actor.derive_key(),
             peers: self.peers.subscribe(),
             consensus: node.p2p_address.map(|listen_address| ConsensusConfig {

@@ -57,7 +57,7 @@ async fn wait_for_receipts(cluster: &Cluster, index: usize, receipts: &[Receipt]
     wait_for(replica.wait_for_view(|view| Some(view.header.height) >= height)).await;
 }
 
-fn list_files(directory: &Path) -> Vec<PathBuf> {
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }

@@ -67,7 +67,7 @@ async fn backfill_accepts_only_the_segments_under_the_snapshot() {
     wait_until(|| list_stored_segments(&cluster, 3) == log).await;
 }
 
-fn settle_log(cluster: &Cluster, index: usize, log: &[Segment]) {
+pub fn settle_log(cluster: &Cluster, index: usize, log: &[Segment]) {
     let Header { height, byte_count, next_committee, .. } =
         certify_log(cluster, log, |_, _| {}).0.header;
     cluster.get_replica(index).set_settled_position(LogPosition {

@@ -9,7 +9,7 @@ mod scrubber;
 mod table;
 mod volume;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -233,6 +233,10 @@ impl Store {
 
     pub fn has_mirror(&self) -> bool {
         self.0.mirror.is_some()
+    }
+
+    pub fn get_mirror_root(&self) -> Option<&Path> {
+        self.0.mirror.as_ref().map(Mirror::get_root)
     }
 
     /// Fails while a record is lost, or its primary copy is known to be bad.

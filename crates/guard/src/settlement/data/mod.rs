@@ -3,7 +3,12 @@
 //! Operators must serve that data only while it can be demanded. A node that loses it afterwards
 //! cannot execute settlement without their consent, and so can neither judge nor dispute a Claim.
 //! Settlement executes whatever a quorum checkpointed, so a log is named by its root.
+//!
+//! Recent data is in pages, one file each. Older settled data is in the archive.
 
+mod archived;
+mod archiver;
+mod archiving;
 mod download;
 mod index;
 mod migration;
@@ -16,17 +21,20 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::{Notify, watch};
+use tovana_archive::Archive;
 use tovana_ledger::schedule::CheckpointRecord;
 use tovana_protocol::{Digest, NetworkId, Segment, merkle};
 use tovana_prover::ArchivedSegment;
 use tovana_settlement::LogId;
 use tovana_storage::{RecordTable, Store, StoreError};
 
+use self::archived::ArchivedLog;
 use self::index::PageIndex;
 use self::page::{Page, PageKey};
 pub use self::page::{ProvedSegment, VerifiedSegments};
@@ -44,6 +52,9 @@ pub struct CheckpointData {
     store: Store,
     network_id: NetworkId,
     index: RwLock<PageIndex>,
+    archived: ArchivedLog,
+    /// Whether an archived file is known to lack a copy.
+    has_archive_fault: AtomicBool,
     /// The most recently used is last.
     cache: Mutex<VecDeque<(PageKey, CachedPage)>>,
     /// By root: each log in which a reader missed a segment, and the lowest such index.
@@ -55,11 +66,17 @@ pub struct CheckpointData {
 }
 
 impl CheckpointData {
-    pub fn open(store: &Store, network_id: NetworkId) -> Result<Self, StoreError> {
+    pub fn open(
+        store: &Store,
+        archive: Archive,
+        network_id: NetworkId,
+    ) -> Result<Self, StoreError> {
         let (index, cache, requests, new_request, completed_request, failed_indexes) =
             Default::default();
         let store = store.clone();
         let data = Self {
+            archived: ArchivedLog::new(store.clone(), archive),
+            has_archive_fault: AtomicBool::new(false),
             store,
             network_id,
             index,
@@ -74,8 +91,16 @@ impl CheckpointData {
     }
 
     /// Data that does not continue the previous checkpoint's log counts as withheld.
+    ///
+    /// A checkpoint that ends in the archived log is pending only while settlement replays the past.
+    /// It has since settled or become void, so this needs no read of the archive.
     pub fn is_stored(&self, checkpoint: &CheckpointRecord) -> bool {
         self.has_extension(&checkpoint.start.log, checkpoint.into())
+            || (1..=self.archived.count_segments()).contains(&checkpoint.segment_count)
+    }
+
+    pub(crate) fn has_archive_fault(&self) -> bool {
+        self.has_archive_fault.load(Ordering::Relaxed)
     }
 
     /// Returns once one copy is durable. A mirror that fails must not stop settlement.
@@ -90,14 +115,18 @@ impl CheckpointData {
 
     /// A miss starts the download of the log from `index` on.
     pub fn get_segment(&self, log: &LogId, index: u64) -> Option<ArchivedSegment> {
-        let (key, page) = self.get_or_request_page(*log, index)?;
+        let Some((key, page)) = self.get_page(*log, index) else {
+            return self.update_request(*log, index, self.archived.read_segment(*log, index));
+        };
         let offset = (index - key.start) as usize;
         let signature_verdicts = Some(page.signature_verdicts[offset].clone());
         Some(ArchivedSegment { segment: page.segments[offset].clone(), signature_verdicts })
     }
 
     pub fn prove_segment(&self, log: &LogId, index: u64) -> Option<merkle::Proof> {
-        let (key, page) = self.get_or_request_page(*log, index)?;
+        let Some((key, page)) = self.get_page(*log, index) else {
+            return self.update_request(*log, index, self.archived.prove_segment(*log, index));
+        };
         Some(page.prove_segments(&key).swap_remove((index - key.start) as usize))
     }
 
@@ -108,8 +137,10 @@ impl CheckpointData {
         {
             log = LogId { root: key.prefix_root, segment_count: key.start };
         }
-        let key = self.find_page(log, start)?;
-        Some(self.read_cached_page(key)?.segments[(start - key.start) as usize..].to_vec())
+        match self.get_page(log, start) {
+            Some((key, page)) => Some(page.segments[(start - key.start) as usize..].to_vec()),
+            None => Some(self.archived.read_segments(log, start)).filter(|it| !it.is_empty()),
+        }
     }
 
     /// Returns a tree that proves the checkpoint's segments.
@@ -118,8 +149,10 @@ impl CheckpointData {
         while let index = tree.get_leaf_count()
             && index < checkpoint.segment_count
         {
-            let (key, page) = (self.get_or_request_page(checkpoint.into(), index))
-                .with_context(|| format!("segment {index} is not stored"))?;
+            let log = checkpoint.into();
+            let (key, page) =
+                (self.get_page(log, index).or_else(|| self.update_request(log, index, None)))
+                    .with_context(|| format!("segment {index} is not stored"))?;
             let digests = &page.digests[(index - key.start) as usize..];
             digests.iter().for_each(|digest| tree.append(*digest));
         }
@@ -168,6 +201,7 @@ impl CheckpointData {
     }
 
     fn load_index(&self) -> Result<(), StoreError> {
+        self.archived.load_tree()?;
         let keys = self.store.list_keys(PAGES)?.into_iter();
         (keys.filter(|key| !self.store.is_lost(PAGES, key)))
             .for_each(|key| self.index.write().insert(key));
@@ -182,18 +216,29 @@ impl CheckpointData {
         self.index.read().find_page(log, index)
     }
 
-    fn get_or_request_page(&self, log: LogId, index: u64) -> Option<(PageKey, Arc<Page>)> {
+    fn get_page(&self, log: LogId, index: u64) -> Option<(PageKey, Arc<Page>)> {
         while let Some(key) = self.find_page(log, index) {
             match self.read_cached_page(key) {
                 Some(page) => return Some((key, page)),
                 None => self.index.write().remove(key),
             }
         }
-        let mut requests = self.requests.lock();
-        let (_, start) = requests.entry(log.root).or_insert((log, index));
-        *start = index.min(*start);
-        self.new_request.notify_one();
         None
+    }
+
+    /// Returns `archived`, which is what the archive has for a segment that no page holds. Without it,
+    /// `log` is downloaded from `index` on, until it is stored or the archive serves it again.
+    fn update_request<T>(&self, log: LogId, index: u64, archived: Option<T>) -> Option<T> {
+        let mut requests = self.requests.lock();
+        if archived.is_none() {
+            let (_, start) = requests.entry(log.root).or_insert((log, index));
+            *start = index.min(*start);
+            self.new_request.notify_one();
+        } else if requests.get(&log.root).is_some_and(|(_, start)| *start == index) {
+            requests.remove(&log.root);
+            self.completed_request.notify_all();
+        }
+        archived
     }
 
     /// The store reports a page that it cannot read.

@@ -45,9 +45,20 @@ async fn list_segments(
 }
 
 /// Neither evicts settlement's cached pages nor starts a download.
-fn read_segments(data: &CheckpointData, query: SegmentQuery) -> Option<Vec<ProvedSegment>> {
+pub(super) fn read_segments(
+    data: &CheckpointData,
+    query: SegmentQuery,
+) -> Option<Vec<ProvedSegment>> {
     let SegmentQuery { log_root, segment_count, start } = query;
-    let key = data.find_page(LogId { root: log_root, segment_count }, start)?;
+    let log = LogId { root: log_root, segment_count };
+    let Some(key) = data.find_page(log, start) else {
+        let attach_proof =
+            |(index, segment)| Some((segment, data.archived.prove_segment(log, index)?));
+        return (start..=u64::MAX)
+            .zip(data.archived.read_segments(log, start))
+            .map(attach_proof)
+            .collect();
+    };
     let page = data.store.get(PAGES, &key).ok()??;
     let proofs = page.prove_segments(&key);
     Some(page.segments.into_iter().zip(proofs).skip((start - key.start) as usize).collect())

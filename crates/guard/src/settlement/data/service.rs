@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use tovana_transport::run_blocking;
 
 use super::download::Downloader;
-use super::{migration, server};
+use super::{archiving, migration, server};
 use crate::health::Duty;
 use crate::{Guard, Service};
 
@@ -31,6 +31,7 @@ async fn run(guard: Guard) -> anyhow::Result<()> {
         result = store_pending_checkpoints(&guard, &downloader) => result,
         result = store_missing_segments(&guard, &downloader) => result,
         result = index_restored_pages(&guard) => result,
+        result = archiving::run(&guard, &downloader) => result,
     }
 }
 

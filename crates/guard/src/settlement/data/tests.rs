@@ -80,7 +80,10 @@ impl SegmentSource for UnresponsiveReplica {
 }
 
 fn open_data(disk: &MemoryDisk) -> Arc<CheckpointData> {
-    Arc::new(CheckpointData::open(&Store::open(Arc::new(disk.clone()), None), NETWORK_ID).unwrap())
+    // These tests archive nothing, so the directory is never accessed.
+    let archive = Archive::open(&Default::default(), NETWORK_ID, "unused".as_ref(), None).unwrap();
+    let store = Store::open(Arc::new(disk.clone()), None);
+    Arc::new(CheckpointData::open(&store, archive, NETWORK_ID).unwrap())
 }
 
 fn build_downloader(

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use tempfile::TempDir;
 use tokio::sync::watch;
+use tovana_archive::Archive;
 use tovana_ledger::testkit::Actor;
+use tovana_protocol::NetworkId;
 use tovana_protocol::{Segment, merkle};
 
 use super::Fixture;
@@ -78,6 +80,7 @@ impl Host {
             genesis: fixture.ledger.genesis.clone().into(),
             load_genesis_state: Arc::new(move || Ok(state.clone())),
             data_directory: self.directory.path().into(),
+            archive: self.open_archive(),
             identity_key: key.clone(),
             peers: watch::channel((0..self.operator_count).map(describe_peer).collect()).1,
             consensus: Some(ConsensusConfig {
@@ -103,6 +106,11 @@ impl Host {
         self.running = Some(RunningReplica { replica, process, handle, heads });
     }
 
+    /// Nothing settles in a simulation, so nothing is archived.
+    fn open_archive(&self) -> Archive {
+        Archive::open(&Default::default(), NetworkId([0; 32]), self.directory.path(), None).unwrap()
+    }
+
     /// Leaves the journal and the log as of their last syncs.
     pub async fn lose_power(&mut self, context: &Context) {
         let Some(RunningReplica { replica, handle, heads, .. }) = self.running.take() else {
@@ -122,7 +130,10 @@ impl Host {
                 >= durable_height
         };
         if let Some(head) = heads.lock().iter().find(is_durable_head) {
-            Log::open(&self.directory.path().join("log")).unwrap().truncate(head.as_ref()).unwrap();
+            Log::open(&self.directory.path().join("log"), &self.open_archive())
+                .unwrap()
+                .truncate(head.as_ref())
+                .unwrap();
         }
     }
 

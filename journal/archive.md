@@ -1,0 +1,60 @@
+# Moving old history to an archive
+
+## The problem
+
+Nothing was ever deleted. An operator stored 396 bytes a transfer and a watcher 552, which is 12.5 and 17.4 TB a year at 1,000 transfers a second.
+Checkpoint data was one file for each 4 MiB in one directory. An ext4 volume refused the 1,929,429th name with 78 GB free, and a watcher with
+1,200,000 such files took 77 s to sign after a restart. No history can be dropped: a dispute may open any height, and a receipt is promised for ever.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The directory of pages | It now holds only the window. | Subdirectories by height. They need a migration of their own, still list every file at start, and have no use once old pages leave. |
+| What the guard archives | The settled log, in aligned chunks of 1,024 segments | Its pages as they are. The replica's segments would be a second copy, at 266 bytes a transfer together. Equal chunks get equal names, so both processes share one file without trusting each other. |
+| Proofs against an old checkpoint | From the chunks' Merkle roots, since every settled log is a prefix of the archived one | A stored range proof for each page. A page is deleted only if the archive computes its log's root, so a void checkpoint or a fork stays local. |
+| The list of files | A tree of lists in the archive, with 64 entries each. The node stores the open list of each depth, at most 7 kB a depth. | A local row for each chunk: a million a year to mirror, list and scrub. The cost is that a lost list hides 64 chunks or more until it is restored. |
+| Checksums | A file is named by the hash of its table of block hashes. | The hash of the whole file, which cannot verify a range. |
+| The index | One sorted run for each chunk, merged in eights, one 4 MiB file at a time | No merging: a lookup of an unknown identifier would read a million files a year. One merge as a single step: the largest would take hours, and a restart would repeat it. |
+| Identifiers in the index | 7 bytes, since a reader checks each candidate | The local index's 11 |
+| Deleting local index keys | A compaction filter | Three tombstones a transfer |
+| The window | Base blocks | Bytes, which never bound the number of files on an idle network |
+| Credentials | Only a file | The library's default chain, which ends at a metadata address |
+| Reads | They block the caller, and at most 64 wait. A copy that timed out fails at once for 5 s. | No bound. Commits use the same pool of threads, so a hung bucket would stop consensus. The prover also tries every older snapshot in turn, and would wait 10 s for each. |
+
+## Measurements
+
+`store::benchmark` writes generated blocks of 90 transfers with 27 votes into the real log and index, with a window of 737,280 transfers.
+Accounts are uniform among 20,000,000. It is one run of the development profile on tmpfs, on 32 cores with a load near 600. Sizes leave out the journals.
+
+| Transfers | Local log | Local index | Archived log | Archived index | Opening both |
+|---|---|---|---|---|---|
+| 2,949,120 | 171 MB | 189 MB | 345 MB | 88 MB | 0.5 s |
+| 7,372,800 | 179 MB | 193 MB | 1,035 MB | 255 MB | 0.6 s |
+| 11,796,480 | 199 MB | 106 MB | 1,727 MB | 433 MB | 0.5 s |
+| 17,694,720 | 190 MB | 125 MB | 2,649 MB | 662 MB | 1.1 s |
+
+The local size has no trend. The index moves between 97 and 193 MB with its compactions, and opening took 0.5 to 1.8 s. The archive takes 156 + 39 = 195 bytes a transfer.
+Of those, 128 are two addresses and a signature, and 23 are headers. At 1,000 transfers a second a block has a third of the transfers, so headers take 69 bytes and the sum is 241,
+which misses the goal of 200. Old snapshots add up to 26. Dropping old certificates would close that gap, but catch-up and the checker verify each one.
+
+## The growth of an idle node
+
+A node's memory had grown by about 2 KiB for each idle base block up to 19,284 blocks, with no plateau. We guessed that bounded memtables explained all of it. They explain about two thirds.
+One run, with one operator and one watcher, and a base block every 10 ms:
+
+| Base blocks | Watcher's guard | Watcher's replica | Settlement snapshot |
+|---|---|---|---|
+| 4,202 | 52 MiB | 25 MiB | |
+| 20,196 | 84 MiB | 64 MiB | 5.0 MB |
+| 40,200 | 123 MiB | 99 MiB | 9.7 MB |
+| 63,052 | 131 MiB | 112 MiB | |
+| 83,897 | 160 MiB | 121 MiB | |
+
+The slope falls from 2.0 and 2.1 KiB to 0.9 and 0.5 KiB at about 40,000 blocks. The follower's index holds up to 50,000 rows in memory, and each keyspace has a memtable, and those are then full.
+The rest does not end. The rules keep three records for each base block: `Block` in settlement, and `BlockTotals` in both copies of the schedule. They take 245 bytes of a snapshot.
+At the later slopes a year adds at most 0.45 GB to a guard and 0.25 GB to a replica. These are cold records, like idempotency keys, and only a tree that keeps such records on disk removes them.
+
+## What is not bounded yet
+
+Cold records, the base chain, vault graphs and Reject signatures still grow on the local disk or in memory, and a node with an empty disk still replays from genesis.
