@@ -45,3 +45,19 @@ A model that did not write the code found both by reading.
   The test now asserts that their identifiers differ, and no longer counts a page's backup as a channel's.
 - `records_without_a_good_copy…` restarted the watcher for its permit records before the game, which hid an incomplete repair.
   That step is now `corrupt_permit_records_are_reported_until_they_are_deleted`.
+
+## A rollover that never ended
+
+CI failed once on `operator_takes_everything_out…`, after a wait of 180 s. The test mines in lockstep, and the kept output had neither its error
+nor the watcher's log. The base height of 11,653 showed which wait it was: only one mines 10 blocks a poll at that point.
+
+24 runs on a loaded machine passed. My wrong guesses, each refuted by reading: a cached priority that outlived the leaver's seat, a deposit that
+reserved the watcher's last coin, a fee estimate that the node's own bids had raised, and a signer that counted as unavailable.
+
+| Fault | Cause | Evidence |
+|---|---|---|
+| The leaver's stake stayed locked for good. **Product.** | A watcher's deposit stays in its head or settled balance for over 200 blocks, and a vault's turn comes every 150. The rollover counted that balance toward the one vault of twice the usual size, and deposited half. The redeemer spent each half on a new, small vault. | It depends on the height at which the rollover starts, which load hardly changes. With that height shifted by 30 to 120 blocks, 2 of 8 runs failed, each with 17 equal deposits in a row. After the fix, none did. |
+| `send-base --all` refused its own amount. **Product.** | The node queued a checkpoint between the quote and the signature, which took 9 from its spare coins. | Once in those later runs. `--all` now leaves a margin. |
+
+Repeating a lockstep test varies little. Shifting its phase against the periods of the protocol found in 8 runs what 24 repeats had not.
+A failed test now prints its error after the logs, and the devnet stops its base ledger last, whose connection errors had filled every log's tail.
