@@ -93,13 +93,32 @@ impl Drop for NodeProcess {
     }
 }
 
-/// A zombie whose threads have all ended holds no file and no port.
+/// A zombie whose threads have all ended holds no file and no port. On a busy machine, a thread of
+/// another process can get the identifier of an exited one within seconds.
 pub fn is_process_running(pid: Pid) -> bool {
-    read_status_field(pid, "State:").is_some_and(|state| !state.starts_with(['Z', 'X']))
-        || read_status_field(pid, "Threads:").is_some_and(|count| count != "1")
+    let has_threads = read_status_field(pid, "State:")
+        .is_some_and(|it| !it.starts_with(['Z', 'X']))
+        || read_status_field(pid, "Threads:").is_some_and(|count| count != "1");
+    has_threads && read_status_field(pid, "Tgid:") == Some(pid.as_raw_nonzero().to_string())
 }
 
 fn read_status_field(pid: Pid, name: &str) -> Option<String> {
     let status = std::fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).ok()?;
     Some(status.lines().find_map(|line| line.strip_prefix(name))?.trim().to_owned())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn identifier_of_a_thread_is_no_running_process() {
+        assert!(is_process_running(rustix::process::getpid()));
+        let check_own_thread = || {
+            let path = std::fs::read_link("/proc/thread-self").unwrap();
+            let thread_id = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
+            is_process_running(Pid::from_raw(thread_id).unwrap())
+        };
+        assert!(!std::thread::spawn(check_own_thread).join().unwrap());
+    }
 }
