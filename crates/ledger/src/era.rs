@@ -2,9 +2,11 @@
 //!
 //! A released era must never change: nodes execute its log again, and its games run a frozen guest
 //! image. Each era keeps the rules of the previous one, so a new rule tests `get_era() >= Era::Three`.
+//! If it could take effect soon after the commit, it tests [`get_active_era`] instead.
+//!
+//! [`get_active_era`]: crate::schedule::get_active_era
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::merkle::{self, Extension};
 use tovana_protocol::{
     Action, Amount, DecodeError, Digest, ERA_1_PROGRAM_ROOT, Era, EraParameters, Fees, Genesis,
@@ -52,11 +54,6 @@ impl Rules {
     /// Returns the root of the guest image that this era's games execute.
     pub fn get_program_root(&self) -> Digest {
         self.era_2.map_or(ERA_1_PROGRAM_ROOT, |era| era.program_root)
-    }
-
-    /// Returns `None` for a transaction with no tag, a malformed one, or one of a later era.
-    pub fn decode_tag(&self, transaction: &Transaction) -> Option<Tag> {
-        Tag::from_transaction(transaction).filter(|tag| tag.get_first_era() <= self.get_era())
     }
 
     pub fn decode_operation(&self, bytes: &[u8]) -> Result<Operation, DecodeError> {
@@ -170,11 +167,6 @@ impl Rules {
     /// verified. A Payout that confirms after that refund pays the user a second time.
     pub(crate) fn expires_pending_withdrawals(&self) -> bool {
         self.era_2.is_none()
-    }
-
-    /// Whether a Payout after `connector_deadline` cannot make the log debit an expired withdrawal.
-    pub(crate) fn expires_logged_withdrawals(&self) -> bool {
-        self.get_era() >= Era::Three
     }
 
     /// Whether a logged operation, and the certificate of a funded vault, stay valid through an

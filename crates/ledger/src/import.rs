@@ -175,7 +175,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         position: TransactionPosition,
     ) -> Option<TaggedTransaction> {
         let transaction = self.host.read_transaction(position)?;
-        let tag = self.config.rules.decode_tag(&transaction);
+        let tag = schedule::decode_tag(self.store, self.config, position.height, &transaction);
         Some(TaggedTransaction { position, transaction, tag, txid: OnceCell::new() })
     }
 

@@ -83,6 +83,11 @@ impl Era {
         Self::from_number(self.get_number() + 1)
     }
 
+    /// Returns `None` for era 1.
+    pub fn get_previous(self) -> Option<Self> {
+        Self::from_number(self.get_number() - 1)
+    }
+
     /// Returns `None` for the newest era, because a guest image cannot contain its own root.
     pub fn get_frozen_root(self) -> Option<Digest> {
         match self {

@@ -235,7 +235,7 @@ impl<S: Store> Settlement<S> {
         if let Some(transaction) =
             source.read_transaction(&block, TransactionPosition { height, index })?
         {
-            let tag = config.rules.decode_tag(&transaction);
+            let tag = schedule::decode_tag(&self.records, config, height, &transaction);
             schedule::meter_transaction(&mut self.records, height, &transaction, tag.as_ref());
             let (stores, tagged) = ((&self.records, &self.ledger), (&transaction, tag.as_ref()));
             if let Some((start, _)) =

@@ -1,5 +1,6 @@
 //! The cost units of metered settlement, in era 2.
 
+use tovana_protocol::Era;
 use tovana_protocol::base::{MAX_TRANSACTION_BYTES, Tag};
 
 use super::ChainTransaction;
@@ -27,14 +28,14 @@ pub(super) fn count_parsed_bytes(entry: &ChainTransaction) -> usize {
 }
 
 /// `block` starts with its coinbase, which is not imported.
-pub(super) fn compute_import_cost(block: &[ChainTransaction]) -> u64 {
+pub(super) fn compute_import_cost(block: &[ChainTransaction], era: Era) -> u64 {
     let quotas = MAX_LOGGED_PROOF_COST + MAX_DUE_TASKS * ITEM_COST;
-    quotas + block.iter().skip(1).map(compute_transaction_cost).sum::<u64>()
+    quotas + block.iter().skip(1).map(|entry| compute_transaction_cost(entry, era)).sum::<u64>()
 }
 
-fn compute_transaction_cost(entry: &ChainTransaction) -> u64 {
+fn compute_transaction_cost(entry: &ChainTransaction, era: Era) -> u64 {
     let bitcoin::Transaction { input, output, .. } = &entry.transaction;
-    let tag_cost = entry.tag.as_ref().map_or(0, |tag| match tag {
+    let tag_cost = entry.get_tag(era).map_or(0, |tag| match tag {
         Tag::Deposit { .. } | Tag::Payout { .. } => TAG_COST.min(output.len() as u64 * ITEM_COST),
         Tag::Operations(_) => MAX_POSTED_COST + compute_proof_cost(MAX_TRANSACTION_BYTES),
         _ => TAG_COST,

@@ -3,10 +3,11 @@
 use alloc::boxed::Box;
 
 use tovana_protocol::base::{TransactionPosition, TxOut};
-use tovana_protocol::{Address, Amount, Digest, Domain, Payment, Withdrawal};
+use tovana_protocol::{Address, Amount, Digest, Domain, Era, Payment, Withdrawal};
 use tovana_state::Store;
 
 use crate::ledger::Route;
+use crate::schedule::get_active_era;
 use crate::storage::{
     CONNECTOR_USES, PAYOUTS, PENDING_WITHDRAWALS, WITHDRAWAL_COUNT, WITHDRAWAL_TERMS, WITHDRAWALS,
     WITHDRAWALS_BY_CONNECTOR, WITHDRAWALS_BY_DEADLINE,
@@ -120,12 +121,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let (deadline, imported) =
             (withdrawal.connector_deadline, self.store.get_imported_height());
         // Where no nonce cancels a withdrawal, its deadline must, whoever pays it afterwards.
-        let has_binding_deadline = match route {
+        let has_binding_deadline = || match route {
             Route::BaseTransaction => self.config.rules.identifies_withdrawals_by_connector(),
-            Route::Segment => self.config.rules.expires_logged_withdrawals(),
+            Route::Segment => {
+                get_active_era(self.store, self.config, imported.next()) >= Era::Three
+            }
         };
         let is_cancelled = |payout: &PayoutRecord| {
-            has_binding_deadline
+            has_binding_deadline()
                 && payout.height.unwrap_or(imported).min(self.get_execution_height(route))
                     > deadline
         };

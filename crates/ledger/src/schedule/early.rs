@@ -12,7 +12,7 @@ use tovana_protocol::{Address, BaseHeight, Parameters, Signature};
 use tovana_state::{ReadStore, Store};
 
 use super::records::{RecordKey, Schedule};
-use super::{BlockContext, ScheduleError, get_checkpoint, get_registry};
+use super::{BlockContext, Mode, ScheduleError, get_checkpoint, get_registry};
 
 /// Each end is the index after the last checkpoint that is attested.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -73,7 +73,10 @@ pub fn can_settle_early(store: &impl ReadStore, parameters: &Parameters) -> bool
 
 impl Schedule {
     fn can_settle_early(&self, store: &impl ReadStore, parameters: &Parameters) -> bool {
+        // After an outage the deadline has passed, and receipts wait for a checkpoint that moves it.
         self.check_forced_progress_margin(store, parameters, 0).is_ok()
+            || (self.progress.mode == Mode::Normal
+                && self.find_unsealed_height(store, parameters).is_some())
     }
 }
 

@@ -1,5 +1,8 @@
 //! Forced progress: settlement imports base blocks by itself when no settled checkpoint does.
 //!
+//! From era 3 on, it also needs a seal. The idle deadline counts as that of an operation that
+//! was posted `inclusion_timeout` before it.
+//!
 //! A header's `base_height` is only the quorum's statement. So settlement also imports up to that
 //! height once the checkpoint has settled, which does nothing if the statement was true.
 
@@ -66,10 +69,11 @@ impl Schedule {
         store: &impl ReadStore,
         parameters: &Parameters,
     ) -> BaseHeight {
-        let deadline = self.get_inclusion_deadline(store, parameters);
+        let is_due = self.progress.height >= self.get_inclusion_deadline(store, parameters)
+            && self.find_unsealed_height(store, parameters).is_none();
         let progress = &mut self.progress;
         // A quorum can make a resumption outlast the deadline of an operation that follows it.
-        if !matches!(progress.mode, Mode::Forced { .. }) && progress.height >= deadline {
+        if !matches!(progress.mode, Mode::Forced { .. }) && is_due {
             progress.mode = Mode::Forced { since: progress.height };
         }
         progress.covered_height = progress.covered_height.max(match progress.mode {

@@ -67,7 +67,8 @@ pub use self::takeover::{
     TakeoverRecord, build_takeover_state, draft_takeover, find_ledger_committee, list_takeovers,
 };
 pub use self::upgrade::{
-    authenticate_commit, finish_block, get_config, get_era_start, record_commit,
+    authenticate_commit, decode_tag, finish_block, get_active_era, get_config, get_era_start,
+    record_commit,
 };
 
 /// What caused a step. An assignment records it, and backs a Claim only once it has settled.

@@ -6,8 +6,8 @@ use core::ops::Range;
 use tovana_protocol::base::{Checkpoint, OutputKey, PostedSegments, Prefix, PrefixSegments, Tag};
 use tovana_protocol::merkle::{self, Accumulator};
 use tovana_protocol::{
-    CertifiedHeader, Committee, Digest, FinalityCertificate, Genesis, Header, NetworkId, SecretKey,
-    Segment,
+    BaseHeight, CertifiedHeader, Committee, Digest, FinalityCertificate, Genesis, Header,
+    NetworkId, SecretKey, Segment,
 };
 
 use super::{CheckpointRecord, pack_post};
@@ -59,6 +59,24 @@ impl Quorum {
         self.header.byte_count += segment.count_bytes() as u64;
         self.header.log_root = self.log.compute_root();
         self.segments.push(segment);
+    }
+
+    /// Returns this quorum as it was when its log had `segment_count` segments.
+    pub fn truncate_log(mut self, segment_count: u64) -> Self {
+        let mut segments = core::mem::take(&mut self.segments);
+        let byte_count: usize = segments.iter().map(Segment::count_bytes).sum();
+        segments.truncate(segment_count as usize);
+        self.header.byte_count -= byte_count as u64;
+        (self.header.segment_count, self.log, self.digests) = Default::default();
+        let mut base_height = BaseHeight(0);
+        for segment in segments {
+            if let Segment::Import(height) = segment {
+                base_height = base_height.max(height);
+            }
+            self.append_segment(segment);
+        }
+        self.header.base_height = base_height;
+        self
     }
 
     pub fn certify_header(&self, view: u64, parent_view: u64) -> CertifiedHeader {

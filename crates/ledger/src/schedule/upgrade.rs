@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::registry::{Registry, RegistryOrigin};
-use tovana_protocol::{Address, BaseHeight, Commit, EraStart, Signature, UpgradeTerms};
+use tovana_protocol::{Address, BaseHeight, Commit, Era, EraStart, Signature, UpgradeTerms};
 use tovana_state::{ReadStore, Store};
 
 use super::get_settled_committee;
@@ -26,6 +26,40 @@ pub fn get_era_start(store: &impl ReadStore) -> Option<EraStart> {
 /// has yet to import the commit.
 pub fn get_config(store: &impl ReadStore, ledger: &impl ReadStore) -> Config {
     CONFIG.get(store, &()).unwrap_or_else(|| ledger.get_config())
+}
+
+/// Returns the era whose rules apply to the block at `height`.
+///
+/// A Challenge in a channel of the replaced program can confirm after the commit, and that program
+/// then judges it. So from era 3 on, the previous era's rules last for `availability_window` after
+/// the commit's block. That covers a challenger's absence, and no deadline needs a seal so soon.
+pub fn get_active_era(store: &impl ReadStore, config: &Config, height: BaseHeight) -> Era {
+    let era = config.rules.get_era();
+    let is_in_transition = |start: EraStart| {
+        let age_blocks = height.count_blocks_since(start.program_height);
+        start.program_height > BaseHeight(0)
+            && (1..=config.parameters.availability_window).contains(&age_blocks)
+    };
+    match era.get_previous() {
+        Some(previous)
+            if era >= Era::Three && get_era_start(store).is_some_and(is_in_transition) =>
+        {
+            previous
+        }
+        _ => era,
+    }
+}
+
+/// Returns `None` for a transaction with no tag, a malformed one, or one of an era that is not
+/// active in its block at `height`.
+pub fn decode_tag(
+    store: &impl ReadStore,
+    config: &Config,
+    height: BaseHeight,
+    transaction: &Transaction,
+) -> Option<Tag> {
+    Tag::from_transaction(transaction)
+        .filter(|tag| tag.get_first_era() <= get_active_era(store, config, height))
 }
 
 /// Returns the era that `transaction` starts and the signers of its vaults, or `None` unless it is

@@ -43,6 +43,9 @@ pub struct TestNetwork {
     pub chain: TestChain,
     /// The log of everything that executed, and the genesis committee that certifies it.
     pub quorum: Quorum,
+    /// Whether [`Self::mine_block`] adds a watcher's seal just before each deadline, which is the
+    /// default. Forced progress then starts at the same height in every era.
+    pub seals_deadlines: bool,
     /// Makes each vault index and funding input unique.
     sequence: u32,
 }
@@ -91,7 +94,16 @@ impl TestNetwork {
         let mut state = Tree::default();
         let config = write_genesis_state(&mut state, &genesis, &balances).expect("invalid genesis");
         let quorum = Quorum::new(&genesis, operators.map(Actor::derive_key).collect());
-        Self { genesis, balances, config, state, chain: TestChain::default(), quorum, sequence: 0 }
+        Self {
+            genesis,
+            balances,
+            config,
+            state,
+            chain: TestChain::default(),
+            quorum,
+            seals_deadlines: true,
+            sequence: 0,
+        }
     }
 
     /// Deposits every stake and the initial balances.
@@ -189,7 +201,8 @@ impl TestNetwork {
     }
 
     /// Mines and imports one block. Returns the position of its first transaction.
-    pub fn mine_block(&mut self, transactions: Vec<Transaction>) -> TransactionPosition {
+    pub fn mine_block(&mut self, mut transactions: Vec<Transaction>) -> TransactionPosition {
+        transactions.extend(self.seals_deadlines.then(|| self.build_due_seal()).flatten());
         let height = self.chain.append_block(transactions);
         self.execute_segment(Segment::Import(height)).expect("an earlier block is not imported");
         TransactionPosition { height, index: 1 }

@@ -11,6 +11,9 @@ use super::{Actor, TestNetwork};
 use crate::Queries;
 use crate::schedule::{self, CheckpointRecord};
 
+/// Bounds the search for a watcher's key.
+const MAX_ACTOR_INDEX: u32 = 256;
+
 impl TestNetwork {
     pub fn build_registry_post(&mut self, tag: RegistryTag, fee: Amount) -> Transaction {
         self.build_spend(&[], tag.into_outputs(&self.config.network_id, fee).into())
@@ -57,6 +60,19 @@ impl TestNetwork {
     pub fn build_seal(&mut self, actor: Actor, sealed_height: BaseHeight) -> Transaction {
         let seal = Seal::sign(&self.config.network_id, &actor.derive_key(), sealed_height);
         self.build_tagged(Vec::new(), &Tag::Seal(seal))
+    }
+
+    /// Returns a watcher's seal if the next block is the last in which it delays no deadline. It has
+    /// no input, so that vault indexes are the same in every era.
+    pub(super) fn build_due_seal(&self) -> Option<Transaction> {
+        let (height, parameters) = (self.get_height(), &self.config.parameters);
+        schedule::find_unsealed_height(&self.state, parameters)
+            .filter(|it| it.add_blocks(parameters.inclusion_timeout) <= height.add_blocks(2))?;
+        let watcher = schedule::get_registry(&self.state).list_cosigning().next()?.address;
+        let mut actors = (0..MAX_ACTOR_INDEX).flat_map(|it| [Actor::Watcher(it), Actor::User(it)]);
+        let key = actors.find(|actor| actor.get_address() == watcher)?.derive_key();
+        let seal = Seal::sign(&self.config.network_id, &key, height);
+        Some(Transaction::new(Vec::new(), vec![Tag::Seal(seal).to_output()]))
     }
 
     pub fn mine_renewal(&mut self, actor: Actor) {

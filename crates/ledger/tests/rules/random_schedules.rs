@@ -11,8 +11,10 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::{Actor, TestChain, TestNetwork};
-use tovana_ledger::{Config, Event, FEE_ACCOUNT, Ledger, Origin, Queries, write_genesis_state};
-use tovana_protocol::base::{OutPoint, Tag, Transaction, TransactionPosition};
+use tovana_ledger::{
+    Config, Event, FEE_ACCOUNT, Ledger, Origin, Queries, schedule, write_genesis_state,
+};
+use tovana_protocol::base::{OutPoint, Tag, Transaction, TransactionPosition, WatcherDemand};
 use tovana_protocol::{
     Action, Address, Amount, DepositPurpose, Era, Operation, Parameters, Segment, Vault,
     Withdrawal, decode, encode,
@@ -99,6 +101,7 @@ impl Simulation {
             60 => self.misbehave(actor, other),
             61..64 => self.corrupt_input(),
             64..67 => settle_log(&mut self.network),
+            68 if self.network.config.rules.requires_seals() => self.withhold_checkpoint(actor),
             67 if self.choose_era_2_input() => self.advance_registry_or_time(actor),
             _ => self.deliver_input(),
         }
@@ -116,6 +119,26 @@ impl Simulation {
         self.operations.push(network.certify_vault(&vault, &signers, network.get_height()));
         self.transactions.push(transaction);
         self.vaults.push(vault);
+    }
+
+    /// Voids a checkpoint at once. Some of its prefixes and seals confirm late, and may be corrupted.
+    fn withhold_checkpoint(&mut self, signer: Actor) {
+        let network = &mut self.network;
+        network.post_checkpoint();
+        let Some(checkpoint) = schedule::list_pending_checkpoints(&network.state).last() else {
+            return;
+        };
+        let (key, index) = (Watcher(0).derive_key(), checkpoint.index);
+        let demand = WatcherDemand::sign(&network.config.network_id, &key, index, index);
+        network.mine_tag(&Tag::WatcherDemand(demand));
+        let segment_count = self.random.random_range(checkpoint.get_segment_range()) + 1;
+        let tags =
+            network.quorum.clone().truncate_log(segment_count).build_prefix_tags(&checkpoint);
+        let mut block = Vec::from_iter(tags.iter().map(|it| network.build_tagged(Vec::new(), it)));
+        block.push(network.build_seal(signer, network.get_height()));
+        self.transactions.extend(block.split_off(self.random.random_range(0..=block.len())));
+        network.mine_block(block);
+        network.mine_until(checkpoint.get_posting_deadline(&network.config.parameters).next());
     }
 
     fn spend_connector(&mut self, payer: Actor) {

@@ -1,9 +1,9 @@
 //! The guest computes what native settlement computes, at every step.
 
-use tovana_ledger::schedule::get_era_start;
+use tovana_ledger::schedule::{self, Mode, get_era_start};
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Account, Queries};
-use tovana_protocol::base::FinalizedBlock;
+use tovana_protocol::base::{FinalizedBlock, Tag};
 use tovana_protocol::game::wrap_state;
 use tovana_protocol::{
     Action, Amount, BaseHeight, Era, Operation, Segment, Signature, SignedAction, encode,
@@ -54,6 +54,57 @@ fn guest_agrees_across_upgrades_and_renewals_and_era_1_ignores_an_invalid_commit
     let settled = fixture.settle_to(fixture.tip).settlement;
     assert_eq!(get_era_start(&settled.ledger), get_era_start(&network.state));
     assert_eq!(get_era_start(&settled.records), get_era_start(&network.state));
+}
+
+#[test]
+fn guest_agrees_on_prefixes_seals_and_expired_withdrawals() {
+    for era in list_later_eras() {
+        let (mut network, is_era_3) = (start_funded_era(era), era >= Era::Three);
+        let (start, owner) = (network.get_height(), Actor::User(7));
+        network.seals_deadlines = false;
+        let prefix_length = run_prefix_story(&mut network);
+        assert_eq!(schedule::get_progress(&network.state).segment_count == prefix_length, is_era_3);
+        log_expired_withdrawal(&mut network, owner);
+        network.settle_log();
+
+        let posted_height = network.mine_tag(&Tag::Operations(Vec::new())).height;
+        network.mine_blocks(network.config.parameters.inclusion_timeout);
+        for signer in [HONEST, WATCHER] {
+            let seal = network.build_seal(signer, posted_height);
+            network.mine_block(vec![seal]);
+        }
+        assert_eq!(schedule::get_progress(&network.state).mode == Mode::Normal, is_era_3);
+        network.mine_blocks(1);
+
+        let fixture = Fixture::new(&network);
+        fixture.check_steps(start, 1);
+        let settled = fixture.settle_to(fixture.tip).settlement;
+        assert!(schedule::get_progress(&settled.records).forced_height >= posted_height);
+        assert_eq!(settled.ledger.get_account(&owner.get_address()).nonce == 0, is_era_3);
+    }
+}
+
+/// `check_steps` runs the image of era 2 too. Without that, a faulty claimant would win the game of
+/// an honest Challenge that confirms after the commit, and take its bond.
+#[test]
+fn image_of_era_2_stays_true_for_availability_window_after_the_commit() {
+    let mut network = start_funded_era(Era::Two);
+    network.post_checkpoint();
+    mine_demand(&mut network);
+    let checkpoint = schedule::list_pending_checkpoints(&network.state).next().unwrap();
+    let prefix = network.quorum.clone().truncate_log(checkpoint.get_segment_range().start + 1);
+    network.mine_commit_to(Era::Three);
+    let commit_height = network.get_height();
+    for tag in prefix.build_prefix_tags(&checkpoint) {
+        network.mine_tag(&tag);
+    }
+    while network.get_height() <= commit_height.add_blocks(WINDOW) {
+        assert_eq!(schedule::get_sealed_height(&network.state), commit_height);
+        let seal = network.build_seal(WATCHER, network.get_height());
+        network.mine_block(vec![seal]);
+    }
+    assert_eq!(schedule::get_sealed_height(&network.state), commit_height.add_blocks(WINDOW));
+    Fixture::new(&network).check_steps(BaseHeight(commit_height.0 - 1), 1);
 }
 
 #[test]

@@ -114,6 +114,14 @@ impl Fixture {
         let tip_era = state.settlement.get_tip_config().rules.get_era();
         // The frozen image of era 1 knows no commit, so it is false in the block of the first one.
         let has_left_era_1 = self.era_1_end.is_some_and(|height| height <= state.get_height());
+        // The image of era 2 is true for `availability_window` after the commit that replaced it.
+        let is_in_transition = get_era_start(&state.settlement.records).is_some_and(|start| {
+            let height = block.map_or(state.get_height(), |block| block.height);
+            let window = state.settlement.get_tip_config().parameters.availability_window;
+            start.program_height > BaseHeight(0)
+                && height <= start.program_height.add_blocks(window)
+        });
+        let tip_era = if is_in_transition { tip_era.min(Era::Two) } else { tip_era };
         let first_era = if has_left_era_1 { tip_era.max(Era::Two) } else { tip_era };
         let results = Era::ALL.into_iter().filter(|era| *era >= first_era).map(run_image);
         let merged = results.reduce(|earlier, later| {

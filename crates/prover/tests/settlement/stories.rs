@@ -158,6 +158,35 @@ pub fn run_availability_story(network: &mut TestNetwork) {
     network.mine_until(network.get_height().add_blocks(WINDOW));
 }
 
+/// A withheld checkpoint that has a posted prefix, and a longer one whose data is missing. Returns
+/// the length of the posted one.
+pub fn run_prefix_story(network: &mut TestNetwork) -> u64 {
+    let [posted, unposted, _] = [0, 1, 2].map(|sender| {
+        network.execute_operation(&sign_transfer(network, sender)).unwrap();
+        network.quorum.clone()
+    });
+    network.post_checkpoint();
+    mine_demand(network);
+    let checkpoint = schedule::list_pending_checkpoints(&network.state).next().unwrap();
+    let [posted_tags, unposted_tags] =
+        [&posted, &unposted].map(|it| it.build_prefix_tags(&checkpoint));
+    let tags = posted_tags.iter().chain(&unposted_tags[..1]);
+    let block = tags.map(|tag| network.build_tagged(Vec::new(), tag)).collect();
+    network.mine_block(block);
+    network.mine_until(checkpoint.get_posting_deadline(&network.config.parameters).next());
+    posted.header.segment_count
+}
+
+/// Logs a withdrawal that has expired, and whose connector a later Payout has spent.
+pub fn log_expired_withdrawal(network: &mut TestNetwork, owner: Actor) {
+    let (mut withdrawal, _) = network.build_withdrawal(owner, Amount(900));
+    withdrawal.connector_deadline = network.get_height();
+    let payout = network.build_payout(HONEST, std::slice::from_ref(&withdrawal));
+    network.mine_block(vec![payout]);
+    let operation = network.sign_action(owner, TestNetwork::build_exit(&withdrawal));
+    network.log_segment(Segment::Operations(vec![encode(&operation)]));
+}
+
 /// A posted transfer that no checkpoint imports, forced progress, and a resumption.
 pub fn run_forced_story(network: &mut TestNetwork) {
     let posted = network.build_posted(&[sign_transfer(network, 3)]);

@@ -103,6 +103,26 @@ fn largest_post() {
 }
 
 #[test]
+fn largest_prefix_and_its_post() {
+    let mut network = start_network(Era::NEWEST, MAX_OPERATORS as u32, 1);
+    let operation = vec![0; MAX_POST_BYTES / MAX_POST_OPERATIONS - 5];
+    for _ in 0..=MAX_POST_SEGMENTS {
+        let operations = vec![operation.clone(); MAX_POST_OPERATIONS / MAX_POST_SEGMENTS];
+        network.quorum.append_segment(Segment::Operations(operations));
+    }
+    let prefix = network.quorum.clone().truncate_log(MAX_POST_SEGMENTS as u64);
+    network.post_checkpoint();
+    mine_demand(&mut network);
+    let checkpoint = schedule::get_checkpoint(&network.state, 0).unwrap();
+    let tags = prefix.build_prefix_tags(&checkpoint);
+    let block =
+        tags.iter().map(|tag| pad_transaction(network.build_tagged(Vec::new(), tag))).collect();
+    network.mine_block(block);
+    assert!(schedule::get_longest_posted_prefix(&network.state, 0).is_some());
+    check_bound("prefix with 64 votes, and its largest post", &network, BaseHeight(2), 1);
+}
+
+#[test]
 fn demanding_and_voiding_a_full_window_of_checkpoints() {
     for era in Era::ALL {
         let mut network = TestNetwork::from_era(era, Parameters::default(), 1, 1);

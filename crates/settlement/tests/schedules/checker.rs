@@ -8,7 +8,7 @@ use tovana_ledger::testkit::{Actor, USER_COUNT};
 use tovana_ledger::{FEE_ACCOUNT, MemberStatus, Queries, VaultStatus};
 use tovana_protocol::base::{OutPoint, Tag, Transaction};
 use tovana_protocol::game::{Verdict, compute_verdict_key};
-use tovana_protocol::{Address, Amount, BaseHeight, Digest, VaultIndex};
+use tovana_protocol::{Address, Amount, BaseHeight, Digest, Era, VaultIndex};
 use tovana_settlement::Records;
 use tovana_simulation::Coverage;
 use tovana_state::Tree;
@@ -25,6 +25,10 @@ const MAX_BACKLOG_HEIGHTS: u32 = 5;
 pub struct Checker {
     model: ScheduleModel,
     posted_heights: Vec<BaseHeight>,
+    /// The last block that follows the rules of era 2 after the commit of era 3.
+    transition_end: BaseHeight,
+    /// The last height at which a deadline had passed, and had no seal.
+    unsealed_height: BaseHeight,
     guilty_roots: HashSet<OutPoint>,
     settled_roots: BTreeMap<LedgerVersion, Digest>,
 }
@@ -37,6 +41,8 @@ impl Checker {
             coverage.record_case("forced progress");
             self.check_receipts_settled(world, operators);
         }
+        self.follow_era(world);
+        self.check_forced_progress(world, coverage);
         let previous_count = self.model.settled_count;
         let is_partial = self.advance_model(world, coverage);
         assert_eq!(progress.segment_count, self.model.settled_count, "at height {height}");
@@ -55,11 +61,44 @@ impl Checker {
         }
     }
 
+    fn follow_era(&mut self, world: &World) {
+        let [.., previous, _] = &world.settlements[..] else { unreachable!() };
+        let era = previous.get_tip_config().rules.get_era();
+        if self.model.era == Era::Two && era == Era::Three {
+            let commit_height = previous.cursor.get_height();
+            self.model.sealed_height = commit_height;
+            self.transition_end =
+                commit_height.add_blocks(world.get_parameters().availability_window);
+        }
+        self.model.era = era;
+    }
+
+    /// Forced progress starts exactly when a deadline has passed and, from era 3 on, is sealed.
+    fn check_forced_progress(&mut self, world: &World, coverage: &Coverage) {
+        let [.., previous, current] = &world.settlements[..] else { unreachable!() };
+        let [previous, current] = [previous, current].map(|it| schedule::get_progress(&it.records));
+        if matches!(previous.mode, Mode::Forced { .. }) {
+            return;
+        }
+        let timeout = world.get_parameters().inclusion_timeout;
+        let uncovered = self.posted_heights.iter().filter(|it| **it > previous.covered_height);
+        let oldest =
+            uncovered.copied().fold(previous.covered_height.add_blocks(3 * timeout), Ord::min);
+        let is_overdue = current.height >= oldest.add_blocks(timeout);
+        let is_sealed = self.model.era < Era::Three || oldest <= self.model.sealed_height;
+        if is_overdue && !is_sealed {
+            coverage.record_case("deadline waits for a seal");
+            self.unsealed_height = current.height;
+        }
+        let has_started = matches!(current.mode, Mode::Forced { .. })
+            || current.mode == Mode::Resuming { until: current.height };
+        assert_eq!(has_started, is_overdue && is_sealed, "at height {}", current.height);
+    }
+
     /// Returns whether the settled ledger holds a part of a checkpoint that has not settled.
     fn advance_model(&mut self, world: &World, coverage: &Coverage) -> bool {
         let [.., previous, current] = &world.settlements[..] else { unreachable!() };
         let (parameters, height) = (world.get_parameters(), world.get_height());
-        self.model.era = previous.get_tip_config().rules.get_era();
         let Some(Workload { grants, .. }) = schedule::get_workload(&current.records) else {
             self.model.advance_first_checkpoint(parameters, height, coverage);
             return false;
@@ -69,6 +108,11 @@ impl Checker {
             if schedule::get_checkpoint(&current.records, checkpoint.index).is_none() {
                 self.model.advance_first_checkpoint(parameters, height, coverage);
             }
+        }
+        if self.model.pending.front().is_some_and(|first| {
+            first.is_prefix && schedule::get_checkpoint(&current.records, first.index).is_none()
+        }) {
+            self.model.advance_first_checkpoint(parameters, height, coverage);
         }
         // The last import of a height may exceed the budget, and no block here costs this much.
         let [start, end] = [previous, current].map(|it| it.ledger.get_imported_height());
@@ -80,9 +124,16 @@ impl Checker {
             self.model.start_first_checkpoint(parameters, height);
         }
         let is_idle = !is_partial
-            && ![previous, current]
+            && [previous, current]
                 .iter()
-                .any(|it| schedule::is_forced_progress_near(&it.records, parameters));
+                .all(|it| schedule::can_settle_early(&it.records, parameters));
+        let is_early = schedule::list_pending_checkpoints(&previous.records)
+            .next()
+            .is_some_and(|first| height < first.get_window_end(parameters) && !grants.is_empty());
+        coverage.record_case_if(
+            is_early && schedule::is_forced_progress_near(&previous.records, parameters),
+            "early settlement near an unsealed deadline",
+        );
         let is_due = self.model.pending.front().is_some_and(|first| first.is_due_early());
         assert!(!(is_idle && is_due), "an attested checkpoint waits at height {height}");
         coverage.record_case_if(is_partial, "partly executed checkpoint");
@@ -118,6 +169,9 @@ impl Checker {
                 assert_eq!(is_guilty, self.guilty_roots.contains(&claim_root));
                 coverage.record_case(if is_guilty { "guilty verdict" } else { "innocent verdict" });
             }
+            Some(tag) if tag.get_first_era() == Era::Three && height <= self.transition_end => {
+                coverage.record_case("tag of era 3 soon after its commit");
+            }
             Some(tag) => {
                 let log = &world.network.quorum.segments;
                 self.model.observe_tag(world.get_parameters(), height, log, &tag);
@@ -126,12 +180,16 @@ impl Checker {
     }
 
     /// P4: the settled ledger imports a posted operation in time, whatever the quorum does.
-    fn check_inclusion(&mut self, world: &World) {
+    /// Only a missing seal delays it.
+    fn check_inclusion(&self, world: &World) {
         let imported_height = world.get_settlement().ledger.get_imported_height();
-        self.posted_heights.retain(|height| *height > imported_height);
-        let limit = world.get_parameters().inclusion_timeout + MAX_BACKLOG_HEIGHTS;
-        if let Some(&oldest) = self.posted_heights.first() {
-            assert!(world.get_height().count_blocks_since(oldest) < limit, "{oldest} is censored");
+        if let Some(&oldest) = self.posted_heights.iter().find(|it| **it > imported_height) {
+            let deadline = oldest.add_blocks(world.get_parameters().inclusion_timeout);
+            let start = deadline.max(self.unsealed_height.next());
+            assert!(
+                world.get_height() < start.add_blocks(MAX_BACKLOG_HEIGHTS),
+                "{oldest} is censored"
+            );
         }
     }
 

@@ -8,7 +8,9 @@ use tovana_ledger::schedule::{self, Availability, CheckpointRecord, Quorum};
 use tovana_ledger::testkit::Actor;
 use tovana_ledger::{Ledger, Queries};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{BaseHeight, Committee, Digest, Header, SecretKey, Segment, encode, merkle};
+use tovana_protocol::{
+    BaseHeight, Committee, Digest, Era, Header, SecretKey, Segment, encode, merkle,
+};
 use tovana_settlement::Settlement;
 use tovana_simulation::Coverage;
 
@@ -89,6 +91,9 @@ impl Operators {
                 && self.answered_indexes.insert(checkpoint.index)
             {
                 self.post_data(world, &checkpoint);
+                if world.get_settlement().get_tip_config().rules.get_era() >= Era::Three {
+                    (0..2).for_each(|_| post_prefix(world, &checkpoint));
+                }
             }
         }
     }
@@ -180,6 +185,22 @@ impl Operators {
                 world.broadcast_transaction(transaction);
             }
         }
+    }
+}
+
+/// Names a shorter header, or one as long. Its posts may confirm before it, or around the deadline.
+fn post_prefix(world: &mut World, checkpoint: &CheckpointRecord) {
+    let segment_count = world.random.random_range(checkpoint.get_segment_range()) + 1;
+    let prefix = world.network.quorum.clone().truncate_log(segment_count);
+    for tag in prefix.build_prefix_tags(checkpoint) {
+        let transaction = world.network.build_tagged(Vec::new(), &tag);
+        let height = match tag {
+            Tag::Prefix(_) => world.get_height().add_blocks(2),
+            _ if world.random.random() => world.get_height().add_blocks(3),
+            _ => checkpoint.get_posting_deadline(world.get_parameters()),
+        };
+        let height = world.choose_height_near(height);
+        world.broadcast_at(height, transaction);
     }
 }
 

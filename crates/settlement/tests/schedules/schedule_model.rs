@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use tovana_protocol::base::{Checkpoint, Tag};
+use tovana_protocol::base::{Checkpoint, PrefixSegments, Tag};
 use tovana_protocol::merkle::Accumulator;
 use tovana_protocol::registry::RegistryTag;
-use tovana_protocol::{Address, BaseHeight, Digest, Era, Parameters, Segment};
+use tovana_protocol::{Address, BaseHeight, Digest, Era, Header, Parameters, Segment};
 use tovana_simulation::Coverage;
 
 use crate::watchers::COSIGNING_WATCHER;
@@ -21,8 +21,9 @@ struct Watcher {
     attested_index: Option<u64>,
 }
 
+#[derive(Default)]
 pub struct PendingCheckpoint {
-    index: u64,
+    pub index: u64,
     log_root: Digest,
     /// For how many consecutive heights every active watcher has attested to it.
     attested_blocks: u32,
@@ -32,12 +33,16 @@ pub struct PendingCheckpoint {
     imported_height: BaseHeight,
     /// `None` until there is a demand.
     missing_segments: Option<BTreeSet<u64>>,
+    /// Each header that was named, with the segments that have not been posted for it.
+    prefixes: Vec<(Header, BTreeSet<u64>)>,
+    pub is_prefix: bool,
 }
 
 #[derive(Default)]
 pub struct ScheduleModel {
     pub era: Era,
     pub settled_count: u64,
+    pub sealed_height: BaseHeight,
     pub pending: VecDeque<PendingCheckpoint>,
     next_index: u64,
     watchers: BTreeMap<Address, Watcher>,
@@ -102,7 +107,8 @@ impl ScheduleModel {
         if first.lacks_data() {
             if age > window + parameters.max_availability_delay {
                 coverage.record_case("void checkpoint");
-                self.pending.clear();
+                let void_checkpoint = std::mem::take(&mut self.pending).pop_front().unwrap();
+                self.admit_longest_prefix(void_checkpoint, coverage);
             }
         } else if age >= window || first.is_due_early() {
             if age < window {
@@ -112,9 +118,32 @@ impl ScheduleModel {
                 coverage.record_case_if(has_ended, "early settlement after a lease has ended");
             }
             coverage.record_case_if(first.missing_segments.is_some(), "posted data settles");
+            coverage.record_case_if(first.is_prefix, "posted prefix settles");
             self.settled_count = first.segments.end;
             self.pending.pop_front();
         }
+    }
+
+    fn admit_longest_prefix(&mut self, checkpoint: PendingCheckpoint, coverage: &Coverage) {
+        let (posted, missing): (Vec<_>, Vec<_>) =
+            checkpoint.prefixes.iter().partition(|(_, missing)| missing.is_empty());
+        coverage.record_case_if(!missing.is_empty(), "prefix lacks data");
+        if let Some((header, _)) = posted.iter().max_by_key(|(header, _)| header.segment_count) {
+            self.pending.push_back(PendingCheckpoint {
+                index: self.next_index,
+                log_root: header.log_root,
+                height: checkpoint.height,
+                segments: checkpoint.segments.start..header.segment_count,
+                imported_height: header.base_height,
+                is_prefix: true,
+                ..PendingCheckpoint::default()
+            });
+            self.next_index += 1;
+        }
+    }
+
+    fn find_withheld(&mut self, index: u64) -> Option<&mut PendingCheckpoint> {
+        self.pending.iter_mut().find(|pending| pending.index == index && pending.lacks_data())
     }
 
     pub fn observe_tag(
@@ -146,6 +175,31 @@ impl ScheduleModel {
                     post.first_segment_index..post.first_segment_index + post.segments.len() as u64;
                 if let Some(missing) = pending.and_then(|it| it.missing_segments.as_mut()) {
                     missing.retain(|index| !posted.contains(index));
+                }
+            }
+            Tag::Prefix(prefix) => {
+                let header = &prefix.checkpoint.certified_header.header;
+                if let Some(pending) = self.find_withheld(prefix.checkpoint_index)
+                    && header.segment_count < pending.segments.end
+                    && pending.prefixes.iter().all(|(named, _)| named != header)
+                {
+                    let missing = (pending.segments.start..header.segment_count).collect();
+                    pending.prefixes.push((header.clone(), missing));
+                }
+            }
+            Tag::PrefixSegments(PrefixSegments { header_digest, post }) => {
+                let Some(pending) = self.find_withheld(post.checkpoint_index) else { return };
+                let posted =
+                    post.first_segment_index..post.first_segment_index + post.segments.len() as u64;
+                for (header, missing) in &mut pending.prefixes {
+                    if header.compute_digest() == *header_digest {
+                        missing.retain(|index| !posted.contains(index));
+                    }
+                }
+            }
+            Tag::Seal(seal) => {
+                if seal.signer == COSIGNING_WATCHER.get_address() && seal.sealed_height < height {
+                    self.sealed_height = self.sealed_height.max(seal.sealed_height);
                 }
             }
             Tag::Registry(tag) => {
@@ -201,12 +255,10 @@ impl ScheduleModel {
             self.pending.push_back(PendingCheckpoint {
                 index,
                 log_root: header.log_root,
-                attested_blocks: 0,
-                has_started: false,
                 height,
                 segments,
                 imported_height: header.base_height,
-                missing_segments: None,
+                ..PendingCheckpoint::default()
             });
             self.next_index += 1;
         }

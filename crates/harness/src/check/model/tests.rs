@@ -42,6 +42,8 @@ impl Generator {
             Parameters { epoch_length: 50, silence_timeout: 1_000, ..build_short_parameters() };
         let mut network = TestNetwork::from_era(era, parameters, 7, 2);
         network.fund_genesis();
+        // In the other histories, forced progress waits for a random seal.
+        network.seals_deadlines = seed.is_multiple_of(2) || EXPIRY_SEEDS.contains(&seed);
         let members = (0..10).map(Actor::Operator).chain((0..3).map(Actor::Watcher));
         let actors: Vec<_> = members.chain((0..2).map(Actor::User)).collect();
         for actor in actors.iter().cycle().take(2 * actors.len()) {
@@ -80,6 +82,9 @@ impl Generator {
         let amount = Amount(self.rng.random_range(0..10) * 1_000_000);
         if self.network.config.rules.get_era() > Era::One && self.rng.random_bool(0.3) {
             self.generate_watcher_tags(actor, other);
+        }
+        if self.network.config.rules.get_era() >= Era::Three && self.rng.random_bool(0.1) {
+            self.generate_seal(actor);
         }
         match self.rng.random_range(0..42) {
             0 => self
@@ -229,6 +234,15 @@ impl Generator {
         network.mine_block(block);
     }
 
+    /// Seals a height around the youngest that a watcher, or an operator, may seal.
+    fn generate_seal(&mut self, signer: Actor) {
+        let min_ages = [1, self.network.config.parameters.get_operator_seal_age()];
+        let age_blocks = min_ages.choose(&mut self.rng).unwrap() - self.rng.random_range(0..2);
+        let height = BaseHeight(self.network.get_height().next().0.saturating_sub(age_blocks));
+        let seal = self.network.build_seal(signer, height);
+        self.mine_transaction(seal);
+    }
+
     /// Posts up to more Redeems than one transaction may hold.
     fn generate_amount_redeems(&mut self, claimant: Actor) -> Option<()> {
         let first_counter = self.network.state.get_redeem_counter(&claimant.get_address());
@@ -263,9 +277,14 @@ impl Generator {
     }
 
     fn generate_withdrawal(&mut self, owner: Actor, amount: Amount) {
-        let (withdrawal, creator) = self.network.build_withdrawal(owner, amount);
+        let (mut withdrawal, creator) = self.network.build_withdrawal(owner, amount);
         let (position, sender) = (self.mine_transaction(creator), owner.get_address());
         if self.rng.random_bool(0.2) {
+            if self.network.config.rules.get_era() >= Era::Three && self.rng.random() {
+                // The Payout is in the last block before the withdrawal expires, or in the next.
+                let delay_blocks = self.rng.random_range(0..2);
+                withdrawal.connector_deadline = self.network.get_height().add_blocks(delay_blocks);
+            }
             let payout =
                 self.network.build_payout(Actor::Operator(0), std::slice::from_ref(&withdrawal));
             self.mine_transaction(payout);
@@ -402,7 +421,8 @@ impl Generator {
         }
     }
 
-    /// Demands the oldest pending checkpoint, and posts its data half of the time.
+    /// Demands the oldest pending checkpoint, and posts its data half of the time. Otherwise, from
+    /// era 3 on, it names prefixes and posts most of their data.
     fn generate_demand(&mut self) -> Option<()> {
         self.network.post_checkpoint();
         let checkpoint = schedule::list_pending_checkpoints(&self.network.state).next()?;
@@ -421,6 +441,16 @@ impl Generator {
                 let change_key = Actor::Watcher(0).build_member().payout_key;
                 post.outputs.insert(0, TxOut::to_key(change_key, Amount(1)));
                 self.mine_transaction(post);
+            }
+        } else if self.network.config.rules.get_era() >= Era::Three {
+            for _ in 0..3 {
+                let segment_count = self.rng.random_range(checkpoint.get_segment_range()) + 1;
+                let prefix = self.network.quorum.clone().truncate_log(segment_count);
+                for tag in prefix.build_prefix_tags(&checkpoint) {
+                    if self.rng.random_bool(0.8) {
+                        self.network.mine_tag(&tag);
+                    }
+                }
             }
         }
         Some(())
@@ -496,6 +526,10 @@ fn compare_history(era: Era, has_upgrades: bool, seed: u64) -> BTreeSet<String> 
             ],
             "{context}"
         );
+        if state.get_config().rules.requires_seals() {
+            let expected = schedule::get_sealed_height(&state);
+            assert_eq!(model.schedule.sealed_height, expected, "{context}");
+        }
         assert_eq!(*model.get_committee(), state.get_committee(), "{context}");
         let (step, expected) =
             (model.schedule.steps[model.height.0 as usize], schedule::get_progress(&state));

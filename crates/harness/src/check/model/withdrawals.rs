@@ -201,8 +201,9 @@ impl Model<'_> {
         match self.withdrawals.payouts.get(&connector.outpoint) {
             Some((_, output, height)) => {
                 require(*output == payment, "connector_spent")?;
+                let era = self.schedule.get_active_era(self.era, self.height.next());
                 let needs_nonce =
-                    self.era == Era::One || (self.era == Era::Two && self.route == Route::Logged);
+                    era == Era::One || (era == Era::Two && self.route == Route::Logged);
                 let is_in_time = height.unwrap_or(self.height).min(self.get_execution_height())
                     <= connector_deadline;
                 require(needs_nonce || is_in_time, "deadline_passed")?

@@ -52,7 +52,8 @@ impl Schedule {
         let window = self.parameters.availability_window;
         let margin = window + window / 4 + self.parameters.max_availability_delay;
         self.attestations.is_forced_progress_near = !matches!(self.mode, Mode::Normal)
-            || self.is_import_overdue(self.height.add_blocks(margin));
+            || (self.is_deadline_sealed()
+                && self.is_import_overdue(self.height.add_blocks(margin)));
 
         let Attestations { last_indexes, complete_heights, .. } = &mut self.attestations;
         let watchers =

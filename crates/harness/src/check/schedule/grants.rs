@@ -58,7 +58,8 @@ impl Checkpoint {
 
 impl Schedule {
     pub(super) fn meter_block(&mut self, block: &[ChainTransaction]) {
-        let cost = if self.era == Era::One { 0 } else { compute_import_cost(block) };
+        let era = self.get_active_era(self.era, self.height);
+        let cost = if era == Era::One { 0 } else { compute_import_cost(block, era) };
         self.meter.import_costs.insert(self.height, cost);
         if cost * u64::from(MAX_FORCED_IMPORTS_PER_HEIGHT) > MAX_HEIGHT_COST {
             self.urgent_heights.insert(self.height);

@@ -46,6 +46,8 @@ pub(super) struct Schedule {
     urgent_heights: BTreeSet<BaseHeight>,
     /// The highest height that a seal names, or that precedes era 3.
     pub sealed_height: BaseHeight,
+    /// The last block that follows the rules of era 2 after an upgrade to era 3.
+    transition_end: BaseHeight,
     /// By checkpoint index.
     pending: BTreeMap<u64, Checkpoint>,
     checkpoint_count: u64,
@@ -95,6 +97,7 @@ impl Schedule {
             covered_height: BaseHeight(0),
             urgent_heights: BTreeSet::new(),
             sealed_height: BaseHeight(0),
+            transition_end: BaseHeight(0),
             pending: BTreeMap::new(),
             checkpoint_count: 0,
             settled: LogEnd { next_committee, ..LogEnd::default() },
@@ -145,7 +148,10 @@ impl Schedule {
     }
 
     fn update_covered_height(&mut self) {
-        if self.is_import_overdue(self.height) && !matches!(self.mode, Mode::Forced { .. }) {
+        if self.is_import_overdue(self.height)
+            && self.is_deadline_sealed()
+            && !matches!(self.mode, Mode::Forced { .. })
+        {
             self.mode = Mode::Forced { since: self.height };
         }
         self.covered_height = self.covered_height.max(match self.mode {
@@ -157,7 +163,7 @@ impl Schedule {
 
     /// Anyone can write any tag, so an invalid one is ignored, and gives `None`.
     fn read_tag(&mut self, entry: &ChainTransaction, operators: &[Address]) -> Option<()> {
-        match entry.get_tag(self.era)? {
+        match entry.get_tag(self.get_active_era(self.era, self.height))? {
             Tag::Checkpoint(checkpoint) => self.admit_checkpoint(checkpoint),
             Tag::Takeover(takeover) => self.admit_takeover(takeover),
             Tag::Operations(_) => self.urgent_heights.insert(self.height).then_some(()),

@@ -1,8 +1,8 @@
 //! The seals that forced progress needs from era 3 on.
 
-use tovana_protocol::Address;
 use tovana_protocol::base::Seal;
 use tovana_protocol::registry::WatcherKind;
+use tovana_protocol::{Address, Era};
 
 use super::Schedule;
 
@@ -10,6 +10,12 @@ use super::Schedule;
 const OPERATOR_AGE_RATIO: (u64, u64) = (43_200, 2_640);
 
 impl Schedule {
+    /// Whether the earliest deadline of an import starts forced progress once it has passed.
+    pub(super) fn is_deadline_sealed(&self) -> bool {
+        let timeout = self.parameters.inclusion_timeout;
+        self.era < Era::Three || self.is_import_overdue(self.sealed_height.add_blocks(timeout))
+    }
+
     /// `operators` have a seat in the settled ledger.
     pub(super) fn accept_seal(&mut self, seal: &Seal, operators: &[Address]) -> Option<()> {
         let Seal { signer, sealed_height, signature } = *seal;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tovana_protocol::{Address, Era, UpgradeTerms};
+use tovana_protocol::{Address, BaseHeight, Era, UpgradeTerms};
 
 use super::Schedule;
 
@@ -16,9 +16,15 @@ pub(in crate::check) struct ValidCommit {
 }
 
 impl Schedule {
+    /// Returns the era whose rules apply at `height`, where the last commit has started `era`.
+    pub fn get_active_era(&self, era: Era, height: BaseHeight) -> Era {
+        if height <= self.transition_end { era.min(Era::Two) } else { era }
+    }
+
     pub fn start_era(&mut self, commit: ValidCommit) {
         if self.era < Era::Three {
             self.sealed_height = self.height;
+            self.transition_end = self.height.add_blocks(self.parameters.availability_window);
         }
         if std::mem::replace(&mut self.era, commit.terms.era_parameters.get_era()) == Era::One {
             self.registry.pin_watchers(

@@ -181,7 +181,7 @@ fn demand_counts_only_before_the_first_segment_executes() {
 #[test]
 fn attestations_neither_delay_forced_progress_nor_shorten_the_receipt_margin() {
     let mut fixture = Fixture::from_era(Era::NEWEST);
-    fixture.observe(Tag::Operations(Vec::new())).unwrap();
+    fixture.post_sealed_operation();
     let deadline = BaseHeight(10 + TIMEOUT);
     fixture.advance_to(deadline.0 - 100);
     fixture.post_lease(WATCHER_SEED, false);
@@ -216,4 +216,20 @@ fn attested_data_never_reaches_the_limit_on_unsettled_data() {
     };
     assert_ne!(count_suspended_heights(false), 0);
     assert_eq!(count_suspended_heights(true), 0);
+}
+
+#[test]
+fn checkpoint_settles_early_past_an_unsealed_deadline_and_receipts_resume() {
+    let mut fixture = Fixture::from_era(Era::NEWEST);
+    fixture.observe(Tag::Operations(Vec::new())).unwrap();
+    fixture.advance_to(2 * TIMEOUT);
+    fixture.post_lease(WATCHER_SEED, false);
+    fixture.quorum.header.base_height = BaseHeight(10);
+    fixture.post_checkpoint(1).unwrap();
+    fixture.advance_to(2 * TIMEOUT + 6);
+    fixture.post_attestation(WATCHER_SEED);
+    assert_eq!(fixture.drain_checkpoints(), 2 * TIMEOUT + 6 + EARLY_WINDOW);
+    assert!(fixture.check_receipts().is_err());
+    fixture.advance_to(2 * TIMEOUT + 7 + EARLY_WINDOW);
+    assert_eq!(fixture.check_receipts(), Ok(()));
 }

@@ -146,6 +146,7 @@ fn costly_blocks_have_a_deadline_and_are_forced_within_the_budget() {
             fixture.fill_block(tag.as_ref());
             fixture.advance_to(height);
         }
+        fixture.post_seal(WATCHER_SEED, 11).unwrap();
         assert_eq!([10, 11].map(|it| fixture.advance_to(it + TIMEOUT).forced_height.0), expected);
     }
 }
@@ -191,13 +192,14 @@ fn slow_resumption_does_not_delay_a_posted_operation() {
     for height in 11..=11 + TIMEOUT {
         fixture.fill_block(Some(&tag));
         fixture.advance_to(height);
+        fixture.post_seal(WATCHER_SEED, height - 1).unwrap();
     }
     fixture.quorum.header.base_height = BaseHeight(10 + TIMEOUT);
     fixture.quorum.header.byte_count = fixture.genesis.parameters.get_max_unsettled_bytes() - 1_000;
     fixture.post_checkpoint(1).unwrap();
     let exit_height = fixture.advance_to(12 + TIMEOUT).height;
     assert!(matches!(fixture.progress.mode, Mode::Resuming { .. }));
-    fixture.observe(tag).unwrap();
+    fixture.post_sealed_operation();
     let is_imported =
         |delay: &u32| fixture.advance_to(exit_height.0 + delay).forced_height >= exit_height;
     assert_eq!((0..2 * TIMEOUT).find(is_imported), Some(TIMEOUT));

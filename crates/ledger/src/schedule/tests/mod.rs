@@ -129,6 +129,14 @@ impl Fixture {
         )))
     }
 
+    /// Posts an operation, and seals it in the next block.
+    fn post_sealed_operation(&mut self) {
+        let height = self.progress.height.0;
+        self.observe(Tag::Operations(Vec::new())).unwrap();
+        self.advance_to(height + 1);
+        self.post_seal(WATCHER_SEED, height).unwrap();
+    }
+
     fn check_receipts(&self) -> Result<(), Suspension> {
         check_receipts_allowed(&self.store, &self.genesis.parameters, &self.quorum.header)
     }

@@ -8,11 +8,11 @@ use tovana_ledger::testkit::Actor::{Operator, User};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{Tag, Takeover};
 use tovana_protocol::{
-    Action, Amount, Committee, Era, Operation, SecretKey, SignedAction, VaultIndex,
+    Action, Amount, Committee, Era, Operation, Parameters, SecretKey, SignedAction, VaultIndex,
 };
 
 use super::seats::post_heartbeats;
-use super::{ERA, ERAS, start_network};
+use super::{ERA, ERAS, start_network, start_with_parameters};
 use crate::claims::mine_claim;
 
 fn derive_keys(indexes: Range<u32>) -> Vec<SecretKey> {
@@ -177,4 +177,21 @@ fn only_a_failing_action_is_skipped_and_only_after_a_recent_takeover() {
     assert_refused(network, unfunded, "nonce");
     network.mine_blocks(network.config.parameters.inclusion_timeout);
     assert_refused(network, sign_transfer(0, 1, 1 << 60), "no takeover");
+}
+
+#[test]
+fn seated_operator_starts_forced_progress_after_every_watcher_is_gone() {
+    let defaults =
+        Parameters { max_availability_delay: 40, inclusion_timeout: 400, ..Parameters::default() };
+    let mut network = start_with_parameters(ERA, 4, defaults);
+    network.seals_deadlines = false;
+    let posted_height = network.mine_tag(&Tag::Operations(Vec::new())).height;
+    network.mine_blocks(network.config.parameters.get_operator_seal_age());
+    let is_forced = [User(0), Operator(3)].map(|signer| {
+        let seal = network.build_seal(signer, posted_height);
+        network.mine_block(vec![seal]);
+        network.mine_blocks(1);
+        schedule::get_progress(&network.state).mode != Mode::Normal
+    });
+    assert_eq!(is_forced, [ERA < Era::Three, true]);
 }

@@ -6,8 +6,8 @@ use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
 use tovana_ledger::{Event, LedgerError, Queries, WithdrawalId};
 use tovana_protocol::base::{Tag, TransactionPosition, TxOut};
 use tovana_protocol::{
-    Action, Amount, Era, MAX_SEGMENT_OPERATIONS, Operation, Segment, SignedAction, Withdrawal,
-    encode,
+    Action, Amount, BaseHeight, Era, MAX_SEGMENT_OPERATIONS, Operation, Segment, SignedAction,
+    Withdrawal, encode,
 };
 
 use super::{ERA, ERAS, get_code, start_network};
@@ -496,4 +496,37 @@ fn late_payout_lets_the_log_debit_no_expired_withdrawal() {
     let result = withdraw(&mut network, ActionKind::Pay, &withdrawal);
     let is_refused = matches!(result, Err(LedgerError::DeadlinePassed { .. }));
     assert_eq!(is_refused, ERA >= Era::Three, "the log's result is {result:?}");
+}
+
+/// Its sender has the coins, so its payer must be credited however late the log has it.
+#[test]
+fn withdrawal_that_was_paid_by_its_deadline_is_debited_after_it() {
+    let mut network = start_network(ERA, 4);
+    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    network.mine_until(BaseHeight(withdrawal.connector_deadline.0 - 1));
+    let payout = network.build_payout(Operator(1), std::slice::from_ref(&withdrawal));
+    network.mine_block(vec![payout]);
+    network.mine_blocks(50);
+    withdraw(&mut network, ActionKind::Pay, &withdrawal).unwrap();
+    assert!(network.get_balance(Operator(1)) > AMOUNT);
+}
+
+/// The image of era 2 judges a late Challenge, so its rule lasts for `availability_window`.
+#[test]
+fn deadline_binds_the_log_only_once_the_new_era_is_active() {
+    let mut network = start_network(Era::Two, 4);
+    network.settle_log();
+    let withdrawals = [(); 3].map(|()| Withdrawal {
+        connector_deadline: network.get_height(),
+        ..network.build_withdrawal(OWNER, AMOUNT).0
+    });
+    let payout = network.build_payout(Operator(1), &withdrawals);
+    network.mine_block(vec![payout]);
+    network.mine_commit_to(ERA);
+    let delays = [0, network.config.parameters.availability_window - 1, 1];
+    let is_debited = withdrawals.iter().zip(delays).map(|(withdrawal, block_count)| {
+        network.mine_blocks(block_count);
+        withdraw(&mut network, ActionKind::Pay, withdrawal).is_ok()
+    });
+    assert_eq!(Vec::from_iter(is_debited), [true, true, ERA < Era::Three]);
 }

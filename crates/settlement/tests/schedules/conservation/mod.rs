@@ -17,6 +17,7 @@ use tovana_simulation::{Coverage, Random, run_schedules};
 
 use crate::checker::check_ledger_verdicts;
 use crate::quorum::Operators;
+use crate::seals::broadcast_seal;
 use crate::world::World;
 
 const HEIGHT_COUNT: u32 = 700;
@@ -84,6 +85,7 @@ pub fn run_search(mut world: World, coverage: &Coverage) -> World {
             search.run_era_2_action(&mut world);
         }
         operators.act(&mut world, coverage);
+        broadcast_seal(&mut world);
         world.mine_block();
         search.index_blocks(&world);
 
