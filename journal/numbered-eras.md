@@ -57,7 +57,15 @@ will replace act only on overdrawn accounts. Its digests were recorded with the 
   broadcaster in advance. The second failed with the fix, because a restart resets the slow challenger's delay, so it lost by timeout.
   The third keeps the claimant from answering at all until era 3.
 
-## Not solved
+## A Challenge that confirms after the commit
 
-An honest Challenge in an old channel can confirm just after the commit. Once era 3 differs from era 2, the old program and native
-settlement then disagree, and the challenger can lose that bond. No vault is at risk.
+An honest Challenge in an old channel can confirm just after the commit, and the old program judges it. The challenger plays from native settlement,
+so any difference between the two lets a faulty claimant take the bond. One tag of era 3 in the next block is enough, even an invalid one, because it changes the block's import cost.
+
+| Option | Why not, or why |
+|---|---|
+| The challenger replays with the old rules | The rules are read from the state, so every reader would need an override. The two histories could also need different data. |
+| The challenger runs the old image for its trace | The image reads through preimages, which only native execution can list. |
+| **The new rules start `availability_window` after the commit** | Chosen. It covers a challenger's absence, and the challenger closes the channel once it sees the commit. No deadline needs a seal so soon, and a checkpoint from after the commit keeps all of `max_availability_delay` for its prefixes. |
+
+`image_of_era_2_stays_true_for_availability_window_after_the_commit` runs the frozen image over those blocks, with a seal in each.

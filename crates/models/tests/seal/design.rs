@@ -31,7 +31,16 @@ pub struct Design {
     pub seal_age: u8,
     /// How long a watcher whose lease had lapsed stays up before it seals.
     pub return_delay: u8,
+    /// The last age of an exit at which an honest watcher signs custody.
+    pub max_custody_age: u8,
+    /// A watcher signs custody only of as much unsettled data as it can post alone.
+    pub limits_custody_to_capacity: bool,
+    /// A watcher names a prefix of a checkpoint that it holds, but cannot post alone.
+    pub names_prefix_of_held_log: bool,
+    pub resets_custody_at_takeover: bool,
     pub has_prefix_rule: bool,
+    /// Each watcher may name only one prefix of a checkpoint.
+    pub has_prefix_slots: bool,
     pub waits_for_custody_log: bool,
     /// A watcher that has seen a header that conflicts with its log gives up on that log.
     pub seals_after_conflict: bool,
@@ -45,11 +54,16 @@ pub struct Design {
     pub keeps_timeout_of_era_2: bool,
 }
 
-pub const SELECTED: Design = Design {
+pub const BUILT: Design = Design {
     trigger: Trigger::Seal,
-    seal_age: INCLUSION_TIMEOUT - 2,
+    seal_age: INCLUSION_TIMEOUT - 3,
     return_delay: INCLUSION_TIMEOUT,
+    max_custody_age: MAX_RECEIPT_AGE - 1,
+    limits_custody_to_capacity: true,
+    names_prefix_of_held_log: true,
+    resets_custody_at_takeover: true,
     has_prefix_rule: true,
+    has_prefix_slots: false,
     waits_for_custody_log: true,
     seals_after_conflict: true,
     signs_beside_unknown_header: false,
@@ -59,8 +73,14 @@ pub const SELECTED: Design = Design {
 };
 
 /// The first design, with the repairs that this model showed it to need.
-pub const CONDITIONAL: Design =
-    Design { trigger: Trigger::ConditionalSeal, seal_age: 2, return_delay: CUTOFF_AGE, ..SELECTED };
+pub const CONDITIONAL: Design = Design {
+    trigger: Trigger::ConditionalSeal,
+    seal_age: 2,
+    return_delay: CUTOFF_AGE,
+    max_custody_age: MAX_RECEIPT_AGE,
+    has_prefix_slots: true,
+    ..BUILT
+};
 
 /// In every case, a faulty operator checkpoints any certified header, and may withhold its data.
 #[derive(Clone, Copy, PartialEq)]
@@ -81,6 +101,13 @@ pub struct Faults {
     pub has_faulty_watcher: bool,
     /// For how many consecutive blocks higher fees can keep every honest transaction out.
     pub max_outbid_blocks: u8,
+    /// For how many blocks in all the honest watchers are away, although their leases stay live.
+    pub max_absent_blocks: u8,
+    /// The most side blocks that a watcher can post alone after a late demand.
+    pub posting_capacity: u8,
+    pub has_early_settlement: bool,
+    /// After forced progress, a new committee takes over and vanishes, and one more exit is posted.
+    pub has_takeover: bool,
     pub exit_count: u8,
     pub max_log_length: u8,
     pub starts_in_era_2: bool,

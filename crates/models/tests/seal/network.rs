@@ -30,6 +30,8 @@ pub struct State {
     has_quorum_returned: bool,
     watchers: Vec<Watcher>,
     outbid_blocks: u8,
+    absent_blocks: u8,
+    has_taken_over: bool,
 }
 
 /// A `usize` is the index of an honest watcher.
@@ -38,7 +40,10 @@ pub enum Action {
     MineBlock,
     /// Mines a block although an honest transaction is due.
     OutbidBlock,
+    /// Mines a block while the honest watchers are away.
+    MineBlockInAbsence,
     Confirm(Transaction),
+    TakeOver,
     CertifyBlock {
         exit_count: u8,
     },
@@ -53,14 +58,29 @@ impl Network {
         self.faults.quorum != Quorum::Faulty && state.is_quorum_up
     }
 
+    fn can_watchers_crash(&self, state: &State) -> bool {
+        self.faults.has_watcher_crashes && !state.has_taken_over
+    }
+
     fn list_honest_transactions(&self, state: &State) -> Vec<Transaction> {
         let mut transactions = Vec::new();
         if self.has_honest_quorum(state) {
-            transactions = list_holder_transactions(&state.schedule, &state.log, FAULTY_SLOT);
+            transactions = list_holder_transactions(
+                &self.design,
+                &state.schedule,
+                &state.log,
+                (FAULTY_SLOT, u8::MAX),
+            );
         }
         for (slot, watcher) in state.watchers.iter().enumerate().filter(|it| it.1.is_up) {
             let log = &state.log[..usize::from(watcher.held_count)];
-            transactions.extend(list_holder_transactions(&state.schedule, log, slot));
+            let poster = (slot, self.faults.posting_capacity);
+            transactions.extend(list_holder_transactions(
+                &self.design,
+                &state.schedule,
+                log,
+                poster,
+            ));
             let seal = watcher.signed_seals.last();
             transactions.extend(seal.map(|&seal| Transaction::Seal { slot, seal }));
         }
@@ -85,6 +105,14 @@ impl Network {
             headers.iter().copied().map(Transaction::Checkpoint).collect();
         for index in 0..schedule.pending.len() {
             transactions.extend([Transaction::Demand { index }, Transaction::Data { index }]);
+            let is_held = |watcher: &Watcher| {
+                state.log[..usize::from(watcher.held_count)]
+                    .contains(&schedule.pending[index].header)
+            };
+            let mut live_watchers = state.watchers.iter().filter(|it| it.has_live_lease());
+            if self.faults.has_early_settlement && live_watchers.all(is_held) {
+                transactions.push(Transaction::Attestation { index });
+            }
             let slot = FAULTY_SLOT;
             transactions.extend(headers.iter().map(|&header| Transaction::Prefix {
                 index,
@@ -102,7 +130,7 @@ impl Network {
             let seal = Seal { exit_count: schedule.count_exits(1), min_segment_count: 0 };
             transactions.push(Transaction::Seal { slot: FAULTY_SLOT, seal });
         }
-        if schedule.count_exits(0) < self.faults.exit_count {
+        if schedule.count_exits(0) < self.faults.exit_count + u8::from(state.has_taken_over) {
             transactions.push(Transaction::Exit);
         }
         if !schedule.is_era_3 {
@@ -133,12 +161,26 @@ impl Network {
             return;
         }
         // The log keeps room for one block for each exit that it has yet to import.
-        let has_room = length + self.faults.exit_count - posted_count < self.faults.max_log_length;
+        let has_room = length + self.faults.exit_count < self.faults.max_log_length + posted_count;
         if state.is_quorum_up && has_room {
             actions.push(Action::CertifyBlock { exit_count: posted_count });
         }
         if !state.has_quorum_returned {
             actions.push(Action::CrashOrRestartQuorum);
+        }
+    }
+
+    /// The new committee continues from the settled log, and then vanishes.
+    fn take_over(&self, state: &mut State) {
+        let settled_count = state.schedule.settled.segment_count;
+        state.schedule.admit_takeover();
+        state.log.truncate(settled_count.into());
+        (state.has_taken_over, state.has_quorum_returned, state.is_quorum_up) = (true, true, false);
+        for watcher in &mut state.watchers {
+            (watcher.is_up, watcher.held_count) = (true, watcher.held_count.min(settled_count));
+            if self.design.resets_custody_at_takeover {
+                watcher.custody_count = watcher.custody_count.min(settled_count);
+            }
         }
     }
 
@@ -166,11 +208,17 @@ impl Model for Network {
             has_quorum_returned: false,
             watchers: vec![Watcher::new(&self.design); self.faults.honest_watcher_count],
             outbid_blocks: 0,
+            absent_blocks: 0,
+            has_taken_over: false,
         }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         if state.schedule.is_forced {
+            let can_take_over = self.faults.has_takeover && !state.has_taken_over;
+            actions.extend(
+                (can_take_over && state.schedule.pending.is_empty()).then_some(Action::TakeOver),
+            );
             return;
         }
         let honest_transactions = self.list_honest_transactions(state);
@@ -182,6 +230,8 @@ impl Model for Network {
                 actions.push(Action::MineBlock);
             } else if state.outbid_blocks < self.faults.max_outbid_blocks {
                 actions.push(Action::OutbidBlock);
+            } else if state.absent_blocks < self.faults.max_absent_blocks {
+                actions.push(Action::MineBlockInAbsence);
             }
         }
         let transactions = [honest_transactions, self.list_other_transactions(state)].concat();
@@ -192,10 +242,11 @@ impl Model for Network {
             if watcher.is_up && state.is_quorum_up && is_behind {
                 actions.push(Action::DownloadBlock(index));
             }
-            if watcher.can_sign_custody(&self.design, &state.schedule, &state.log) {
+            let capacity = self.faults.posting_capacity;
+            if watcher.can_sign_custody(&self.design, &state.schedule, &state.log, capacity) {
                 actions.push(Action::SignCustody(index));
             }
-            if self.faults.has_watcher_crashes {
+            if self.can_watchers_crash(state) {
                 actions.push(Action::CrashOrRestartWatcher(index));
             }
         }
@@ -209,6 +260,11 @@ impl Model for Network {
                     u8::from(action == Action::OutbidBlock) * (state.outbid_blocks + 1);
                 self.begin_block(&mut next);
             }
+            Action::MineBlockInAbsence => {
+                next.absent_blocks += 1;
+                self.begin_block(&mut next);
+            }
+            Action::TakeOver => self.take_over(&mut next),
             Action::Confirm(transaction) => {
                 next.schedule = state.schedule.apply(&self.design, transaction)?;
             }
@@ -248,7 +304,7 @@ impl Model for Network {
                 is_settled_in_time(state, state.receipt_count)
             }),
             Property::<Self>::always(EXIT_BOUND, |network, state| {
-                network.faults.has_watcher_crashes
+                network.can_watchers_crash(state)
                     || state.schedule.is_forced
                     || state.schedule.get_exit_age() != Some(INCLUSION_TIMEOUT)
             }),

@@ -18,19 +18,26 @@ pub struct Watcher {
 }
 
 /// Returns what a node that holds `log` posts so that this log settles, and nothing that it lacks.
+/// It can post `capacity` side blocks for one checkpoint.
 pub fn list_holder_transactions(
+    design: &Design,
     schedule: &Schedule,
     log: &[Header],
-    slot: usize,
+    (slot, capacity): (usize, u8),
 ) -> Vec<Transaction> {
     let mut transactions = Vec::from_iter(log.last().copied().map(Transaction::Checkpoint));
     for (index, checkpoint) in schedule.pending.iter().enumerate() {
-        if log.contains(&checkpoint.header) {
+        let max_count = schedule.get_start(index).segment_count.saturating_add(capacity);
+        let segment_count = checkpoint.header.segment_count;
+        if !log.contains(&checkpoint.header) {
+            transactions.push(Transaction::Demand { index });
+        } else if segment_count <= max_count {
             transactions.push(Transaction::Data { index });
             continue;
+        } else if !design.names_prefix_of_held_log {
+            continue;
         }
-        transactions.push(Transaction::Demand { index });
-        let prefix = log.iter().rfind(|it| it.segment_count < checkpoint.header.segment_count);
+        let prefix = log.iter().rfind(|it| it.segment_count <= max_count.min(segment_count - 1));
         transactions.extend(prefix.map(|&header| Transaction::Prefix { index, slot, header }));
     }
     transactions
@@ -60,16 +67,25 @@ impl Watcher {
             if self.has_live_lease() { design.return_delay.min(self.lease_blocks + 1) } else { 0 };
     }
 
-    pub fn can_sign_custody(&self, design: &Design, schedule: &Schedule, log: &[Header]) -> bool {
+    /// `capacity` is the most side blocks that it can post alone.
+    pub fn can_sign_custody(
+        &self,
+        design: &Design,
+        schedule: &Schedule,
+        log: &[Header],
+        capacity: u8,
+    ) -> bool {
         let held_log = &log[..usize::from(self.held_count)];
         // A checkpoint of the newest block is not final, so the watcher does not know it.
         let has_unknown_header =
             schedule.pending.iter().any(|it| it.age > 0 && !held_log.contains(&it.header));
         let has_stopped =
             design.trigger == Trigger::ConditionalSeal && !self.signed_seals.is_empty();
+        let unsettled_count = self.held_count.saturating_sub(schedule.settled.segment_count);
         self.is_up
             && self.custody_count < self.held_count
-            && schedule.allows_receipts()
+            && schedule.get_exit_age() <= Some(design.max_custody_age)
+            && (unsettled_count <= capacity || !design.limits_custody_to_capacity)
             && !has_stopped
             && (design.signs_beside_unknown_header || !has_unknown_header)
     }

@@ -30,7 +30,8 @@ pub struct Checkpoint {
     pub availability: Availability,
     /// The longest shorter header whose data is posted.
     pub prefix: Option<Header>,
-    /// Each watcher may name one prefix.
+    pub is_attested: bool,
+    /// Only a design with `has_prefix_slots` sets it.
     pub has_named_prefix: [bool; FAULTY_SLOT],
     /// Only a conditional seal waits for it.
     pub is_protected: bool,
@@ -50,6 +51,7 @@ pub enum Transaction {
     Exit,
     Commit,
     Checkpoint(Header),
+    Attestation { index: usize },
     Demand { index: usize },
     Data { index: usize },
     Prefix { index: usize, slot: usize, header: Header },
@@ -111,6 +113,10 @@ impl Schedule {
                 (next.is_era_3, next.era_2_exit_count) = (true, self.count_exits(0));
             }
             Transaction::Checkpoint(header) => next.admit_checkpoint(design, header)?,
+            Transaction::Attestation { index } => {
+                (self.pending[index].age > 0).then_some(())?;
+                next.pending[..=index].iter_mut().for_each(|it| it.is_attested = true);
+            }
             Transaction::Demand { index } => {
                 let checkpoint = &mut next.pending[index];
                 (checkpoint.availability == Availability::NotDemanded
@@ -166,7 +172,8 @@ impl Schedule {
         if !(posted_count + 1..checkpoint.header.segment_count).contains(&header.segment_count) {
             return None;
         }
-        if let Some(has_named_prefix) = checkpoint.has_named_prefix.get_mut(slot)
+        if design.has_prefix_slots
+            && let Some(has_named_prefix) = checkpoint.has_named_prefix.get_mut(slot)
             && std::mem::replace(has_named_prefix, true)
         {
             return None;
@@ -193,6 +200,7 @@ impl Schedule {
 
     /// Settles and voids checkpoints, and then starts forced progress if it is due.
     pub fn begin_block(&mut self, design: &Design) {
+        let can_settle_early = self.allows_receipts() || !self.is_exit_sealed(design);
         self.pending.iter_mut().for_each(|checkpoint| checkpoint.age += 1);
         while let Some(&first) = self.pending.first() {
             match first.availability {
@@ -201,6 +209,7 @@ impl Schedule {
                     first.prefix.into_iter().for_each(|prefix| self.settle_header(prefix));
                 }
                 Availability::Demanded => break,
+                _ if first.is_attested && can_settle_early => self.settle_first_checkpoint(),
                 _ if first.age < AVAILABILITY_WINDOW => break,
                 _ => self.settle_first_checkpoint(),
             }
@@ -213,6 +222,13 @@ impl Schedule {
         self.is_forced = self.get_exit_age() == Some(INCLUSION_TIMEOUT)
             && self.is_exit_sealed(design)
             && !self.pending.iter().any(|checkpoint| checkpoint.is_protected);
+    }
+
+    /// Ends forced progress, which has imported every exit.
+    pub fn admit_takeover(&mut self) {
+        self.settled.exit_count = self.count_exits(0);
+        self.exit_ages.fill(0);
+        (self.seals, self.is_forced) = Default::default();
     }
 
     fn settle_first_checkpoint(&mut self) {

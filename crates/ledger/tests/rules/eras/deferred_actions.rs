@@ -1,4 +1,7 @@
 //! The retries of exits and payments that an outage has reordered.
+//!
+//! Each history forces imports ahead of the log. From era 3 on, that takes the seal of a member that
+//! is faulty or lacks those blocks, which is outside the assumptions of `docs/threat-model.md`.
 
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
