@@ -10,7 +10,7 @@ use tovana_chain::{BaseClient, BaseKey, Coin, ToBitcoin, fund_transaction};
 use tovana_client::StatementFilter;
 use tovana_ledger::testkit::Actor;
 use tovana_ledger::{EntryKind, schedule};
-use tovana_protocol::base::{Checkpoint, Tag, TxOut};
+use tovana_protocol::base::{Checkpoint, Seal, Tag, TxOut};
 use tovana_protocol::{Action, Amount, BaseHeight, Parameters, Segment, merkle};
 use tovana_replica::{Block, Interceptor};
 
@@ -18,7 +18,9 @@ use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::mock_peer::{MockPeer, certify_log};
 use crate::statements::read_statement;
 
-/// With no checkpoint, progress is forced at four inclusion timeouts, which is height 256.
+/// With no checkpoint, progress is forced at four inclusion timeouts, which is height 256, once the
+/// height one timeout earlier is sealed.
+const SEALED_HEIGHT: BaseHeight = BaseHeight(192);
 const CHECKPOINT_HEIGHT: BaseHeight = BaseHeight(280);
 const RESUMPTION_HEIGHT: BaseHeight = BaseHeight(281);
 
@@ -49,6 +51,14 @@ async fn start_with_settlement(cluster: &mut Cluster, index: usize) {
 async fn mine_until(cluster: &Cluster, height: BaseHeight) {
     let tip = BaseClient::new(&cluster.base.get_url()).get_tip_height().await.unwrap();
     cluster.base.get_admin().mine_blocks(height.count_blocks_since(tip)).await.unwrap();
+}
+
+/// Seals the first idle deadline of a cluster whose `inclusion_timeout` is 64, and mines to `height`.
+pub async fn force_progress_until(cluster: &Cluster, height: BaseHeight) {
+    mine_until(cluster, SEALED_HEIGHT).await;
+    let (network_id, key) = (&cluster.ledger.config.network_id, Actor::Watcher(0).derive_key());
+    broadcast_tag(cluster, &Tag::Seal(Seal::sign(network_id, &key, SEALED_HEIGHT))).await;
+    mine_until(cluster, height).await;
 }
 
 async fn broadcast_resumption(cluster: &Cluster) {
@@ -82,7 +92,7 @@ async fn configure_resumption() -> Cluster {
     };
     let final_tip = RESUMPTION_HEIGHT.add_blocks(parameters.get_finality_depth());
     let cluster = Cluster::configure(parameters, 1).await;
-    mine_until(&cluster, BaseHeight(CHECKPOINT_HEIGHT.0 - 1)).await;
+    force_progress_until(&cluster, BaseHeight(CHECKPOINT_HEIGHT.0 - 1)).await;
     broadcast_resumption(&cluster).await;
     mine_until(&cluster, final_tip).await;
     cluster

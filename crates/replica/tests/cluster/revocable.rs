@@ -17,6 +17,7 @@ use tovana_replica::View;
 use crate::cluster::{Cluster, wait_for};
 use crate::custody::fetch_from_faulty_node;
 use crate::damage::assert_unavailable;
+use crate::resumption::force_progress_until;
 
 /// Returns an operator in forced progress, the receipt of a settled transfer, and an unsettled one.
 /// With `has_custody`, the operator signed both before the outage.
@@ -45,7 +46,7 @@ async fn start_forced_progress(has_custody: bool) -> (Cluster, Receipt, Receipt)
         side_height: header.height,
         next_committee: header.next_committee,
     });
-    cluster.base.get_admin().mine_blocks(270).await.unwrap();
+    force_progress_until(&cluster, cluster.ledger.get_height().add_blocks(270)).await;
     let is_forced = |view: &View| schedule::get_progress(&view.state).mode != Mode::Normal;
     wait_for(replica.wait_for_view(is_forced)).await;
     let id = settled.operation.compute_id();
