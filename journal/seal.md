@@ -1,6 +1,6 @@
 # The seal: forced progress that reorders no receipt
 
-No era has the seal yet. This entry records its design, which `crates/models/tests/seal` checks.
+Era 3 has the seal. This entry records its design, which `crates/models/tests/seal` checks.
 A model wrote both. Heights are base blocks at the default parameters: `W` = 720, `D` = 480, and `T` = `inclusion_timeout` = 2,640.
 `h` is the height of the oldest posted operation that the settled log does not import.
 
@@ -8,7 +8,7 @@ A model wrote both. Heights are base blocks at the default parameters: `W` = 720
 
 In era 2, forced progress starts at `h + T` whatever else has happened. If every node is down meanwhile, the posted exits overtake the
 last receipts, and the ledger must merge two histories. No merge is complete: deferral, netting and skipped nonces each fixed one case, and seven known
-issues remain. [An earlier entry](bug-deferred-actions-single-pass.md#an-exit-of-funds-that-the-log-had-spent) calls this unfixable, because it assumes that the exit
+issues remained. [An earlier entry](bug-deferred-actions-single-pass.md#an-exit-of-funds-that-the-log-had-spent) calls this unfixable, because it assumes that the exit
 must be paid during the outage. But nobody can pay it while every node is down. So the timeout can wait for a watcher.
 
 ## Options
@@ -17,7 +17,7 @@ must be paid during the outage. But nobody can pay it while every node is down. 
 |---|---|
 | The timeout alone | A total outage reorders a block in the watchers' custody. |
 | A conditional seal, as first designed | Four counterexamples, below. With their repairs it holds against a fork. |
-| **A seal that the watcher withholds until its custody log has settled** | The modelled properties hold, with less state and fewer rules. Selected, with [repairs that are not modelled yet](#review). |
+| **A seal that the watcher withholds until its custody log has settled** | The modelled properties hold, with less state and fewer rules. Selected, with the [review's repairs](#review). |
 
 ### The conditional seal, and how it failed
 
@@ -45,19 +45,19 @@ receipts already stop 1,380 blocks before `h + T`, and its log settles within 1,
 Ledger rules:
 
 1. `Seal { watcher, sealed_height, signature }` comes from a cosigning or retired watcher, and names a height below its own block's. The schedule keeps one number, the highest sealed height. A replay changes nothing.
-2. Forced progress starts at the first height from `h + T` on at which `h` is sealed. The idle deadline needs a seal of the first uncovered height in the same way.
-3. Every height up to the commit of era 3 counts as sealed.
+2. Forced progress starts at the first height from `h + T` on at which `h` is sealed. The idle deadline counts as that of an operation posted `T` blocks before it.
+3. Every height up to the commit of era 3 counts as sealed. Its tags count from [`W` blocks later](numbered-eras.md#a-challenge-that-confirms-after-the-commit).
 4. A seated operator may seal a height that is 43,200 blocks old, which is 30 days, so that funds do not freeze if every watcher is gone. Leases do not matter.
-5. **The prefix rule.** For a demanded checkpoint, each seated member and registered watcher may name one shorter certified header with the same start, and post its data. At the void, the longest that is fully posted settles.
+5. **The prefix rule.** For a demanded checkpoint, anyone may name shorter certified headers with the same start, and post their data. At the void, the longest that is fully posted settles, under a new index.
 6. A checkpoint may settle early while `h` is unsealed, whatever the margin, so receipts resume within minutes of an outage's end.
 
 An honest watcher:
 
-1. Signs custody only while receipts are allowed, and every pending checkpoint is a header of its own log. The same holds for a receipt that it serves unsigned while no quorum is up. It needs no other state, and never has to stop signing because of a seal.
-2. Checkpoints its log, demands what it lacks, and names its longest prefix, as for any checkpoint.
+1. Signs custody only until `h` + 900, while it could post the unsettled data alone, and while every pending checkpoint is a header of its own log. The same holds for a receipt that it serves unsigned while no quorum is up. It needs no other state, and never has to stop signing because of a seal.
+2. Checkpoints its log, demands what it lacks, and names its custody log as a prefix of a checkpoint that it lacks or cannot post in time.
 3. Seals `h` once three things hold:
    - `h` is at least `T − challenge_window − 60` blocks old. Any age past the end of receipts is safe, and this one leaves room for an absence.
-   - The settled log is as long as the longest one for which it signed custody or served a receipt, or it has proof of a faulty quorum. Proof is an admitted header that differs in any field from what its own segments give, as [the fronting audit](bug-fork-takes-fronted-coins.md) computes it, or a refusal of its own checkpoint although that is longer than the admitted log.
+   - The executed log is as long as the longest one for which it signed custody or served a receipt, or it has proof of a faulty quorum. Proof is an admitted header that differs in any field from what its own segments give, as [the fronting audit](bug-fork-takes-fronted-coins.md) computes it, or a refusal of its own checkpoint although that is longer than the admitted log.
    - Its lease has been live for `T` blocks, so that operators which return a day after it still checkpoint and settle. A lost disk counts as a lapse.
 
 An honest operator applies the same three conditions to its own log and its uptime.
@@ -84,7 +84,7 @@ Wrong guesses on the way:
 
 ## Review
 
-A model that did not write the design attacked it by reading. The repairs below are argued, and must be modelled before the seal is built.
+A model that did not write the design attacked it by reading. The model now has the first two repairs, and a counterexample without each.
 
 | Find | Repair |
 |---|---|
@@ -93,14 +93,31 @@ A model that did not write the design attacked it by reading. The repairs below 
 | A lost disk restarts the wait of `T`, even with a mirror. | None yet. The mirror does not hold the custody length, so this delays exits and loses nothing. |
 | One watcher's lease lapses, and the other signs custody alone. Every node crashes, and only the first returns. It seals after `T`, and the receipt is reordered. | None: that watcher cannot tell this from the loss of every other node. The model promises only blocks that every honest watcher signed, or whose operators return in time. |
 
-The review also named what the model does not show. The exit's bound is checked only with one honest watcher that stays up. Custody is not promised against an exit from before the upgrade.
-The first row of the table above runs with no return delay, which only helps the adversary. Data volume and refused checkpoints are not modelled.
+Modelling the first repair showed that it is not enough. The watcher downloads more than it signs, so the quorum can checkpoint a log that the watcher holds but cannot post.
+The watcher must then name its custody log as a prefix of that checkpoint too.
+
+The review also named what the model does not show. The exit's bound is checked only with one honest watcher, which is away for one block at most. Custody is not promised against an exit from before the upgrade.
+The first row of the table above runs with no return delay, which only helps the adversary. Refused checkpoints are not modelled.
+
+## What changed when it was built
+
+| First design | As built | Why |
+|---|---|---|
+| Each member may name one prefix. | Anyone may name any number. | The schedule keeps only the longest complete prefix, so the work of a step does not depend on their number. The slots needed a signer and the seats, and let a quorum outgrow the watcher's one prefix. The price is one record for each transaction, as for other tags. |
+| The void cuts the checkpoint short. | The prefix takes a new index. | Attestations and the fronting audit assume that an index never changes its log. |
+| A prefix is smaller than its checkpoint. | Only its segment count must be lower. | A quorum can understate the checkpoint's bytes and imports. |
+| The idle deadline needs a seal of the first uncovered height. | It needs a seal of the height `T` before it. | Otherwise a seal of any height but a posted one can serve a later outage: the log covers `h`, receipts resume, and the next uncovered height is already sealed. Now a seal at age `a` permits only deadlines within `T − a`, for which receipts have stopped. So the watcher seals one height, and never searches for posted ones. |
+| The watcher waits for the settled log. | It waits for the executed segments. | A quorum can append 48 GB to the custody log, and that checkpoint settles 750 heights after its first segment has executed. |
+
+`total_outage` in the settlement tests runs 12 seeded outages of 5 `T`, with conflicting exits, transfers, keys and a Redeem. Settlement ends with other accounts than
+the log's own order gives in all 12 in era 2, and in none in era 3.
 
 ## Costs and limits
 
 - Exits need a watcher's transaction. An attacker who outbids it for its slack of over 500 blocks, or its data posts for a whole window, delays them. In era 2 those bids would void receipts.
 - After a total outage that only a watcher survives, exits wait `T` from its return, against 1,439 blocks with the conditional seal.
 - A faulty watcher can seal at once, which gives era 2's timeout. So can a faulty operator after 30 days. Era 2's deferral stays for those cases.
-- The model omits reorgs, execution over several heights, committee changes, the idle deadline, early settlement (rule 6), the operator's seal at 30 days, and all that follows the start of forced progress.
-  A takeover must reset the watcher's custody length, or it would wait for a log that can no longer settle.
-- The fronting audit assumes that a final checkpoint never changes under its index, which the prefix rule ends.
+- An absence of the watcher that covers most of the `D` blocks after a late demand voids its checkpoint, and delays exits by up to 1,201 blocks more. This is argued, and not modelled.
+- Imports pile up while a deadline is unsealed. A checkpoint executes 86 of them a height, and forced progress 64.
+- A faulty operator that posts its withheld checkpoint again after each void competes with a takeover, which needs no pending checkpoint. Exits and earlier receipts are not affected. This is argued, and was so in era 2.
+- The model omits reorgs, execution over several heights, committee changes, the idle deadline, the operator's seal at 30 days, and forced progress itself.

@@ -76,11 +76,11 @@ impl Checker {
     /// Forced progress starts exactly when a deadline has passed and, from era 3 on, is sealed.
     fn check_forced_progress(&mut self, world: &World, coverage: &Coverage) {
         let [.., previous, current] = &world.settlements[..] else { unreachable!() };
+        let timeout = previous.get_tip_config().parameters.inclusion_timeout;
         let [previous, current] = [previous, current].map(|it| schedule::get_progress(&it.records));
         if matches!(previous.mode, Mode::Forced { .. }) {
             return;
         }
-        let timeout = world.get_parameters().inclusion_timeout;
         let uncovered = self.posted_heights.iter().filter(|it| **it > previous.covered_height);
         let oldest =
             uncovered.copied().fold(previous.covered_height.add_blocks(3 * timeout), Ord::min);
