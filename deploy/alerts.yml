@@ -92,6 +92,11 @@ groups:
         expr: tovana_forced_progress == 1
         labels: { severity: page }
         annotations: { summary: "Settlement imports base blocks without the operators" }
+      - alert: TovanaSealAwaited
+        expr: tovana_seal_remaining_blocks
+        for: 30m
+        labels: { severity: page }
+        annotations: { summary: "Exits wait for a watcher's seal; `tovana status` has the reason" }
       - alert: TovanaInvalidCertifiedBlock
         expr: increase(tovana_side_certified_violations_total[10m]) > 0
         labels: { severity: page }

@@ -10,6 +10,7 @@ use tovana_guard::Guard;
 use tovana_protocol::{Action, Receipt, Role, SignedAction};
 use tovana_transport::peer::Peers;
 
+use crate::checkpoint::seal::SealStatus;
 use crate::deposit::Deposits;
 use crate::genesis::{build_genesis_loader, read_balances_file};
 use crate::link::messages::GetNonce;
@@ -25,6 +26,7 @@ pub struct Context {
     /// Held from reading the account's nonce until the action is final.
     pub(crate) nonce_lock: Arc<Mutex<()>>,
     pub(crate) payments: Arc<Payments>,
+    pub(crate) seal_status: Arc<SealStatus>,
 }
 
 impl Context {
@@ -42,7 +44,8 @@ impl Context {
         std::fs::remove_file(get_follower_directory(data_directory).join(HALT_EVIDENCE_FILE)).ok();
         let deposits = Arc::new(Deposits::new(&guard.genesis));
         let payments = Arc::new(Payments::new(data_directory));
-        Ok(Self { guard, replica, deposits, nonce_lock: Arc::default(), payments })
+        let (nonce_lock, seal_status) = Default::default();
+        Ok(Self { guard, replica, deposits, nonce_lock, payments, seal_status })
     }
 
     /// Returns the role of the seat whose duties this process performs.

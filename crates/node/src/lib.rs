@@ -28,6 +28,7 @@ mod status;
 pub mod treasury;
 
 pub use admin::{NodeAdminClient, STATUS_PATH};
+pub use checkpoint::seal::AwaitedSeal;
 pub use config::Config;
 pub use context::Context;
 pub use link::ReplicaHandle;

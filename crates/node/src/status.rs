@@ -15,6 +15,7 @@ use tovana_guard::settlement::SettledView;
 use tovana_ledger::MemberStatus;
 use tovana_protocol::{Address, Amount, BaseHeight, Era, NetworkId, SideHeight};
 
+use crate::checkpoint::seal::AwaitedSeal;
 use crate::{Context, NodeKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,9 @@ pub struct NodeStatus {
     pub settlement_lag_blocks: u32,
     /// For a watcher that must renew its lease, as of the last final block that it has read.
     pub lease_remaining_blocks: Option<u32>,
+    /// Set while forced progress needs a seal that is due.
+    #[serde(default)]
+    pub awaited_seal: Option<AwaitedSeal>,
     pub base_balance: Amount,
     /// The base coins that no duty needs.
     #[serde(default)]
@@ -145,6 +149,7 @@ impl Context {
                 .finalized
                 .count_blocks_since(self.settlement.get_view().height),
             lease_remaining_blocks: count_remaining_lease_blocks(self),
+            awaited_seal: self.find_awaited_seal(),
             base_balance: coins.balance.to_protocol(),
             spare_coins: self.get_spare_coins(),
             base_fee_rate: coins.fee_rate,

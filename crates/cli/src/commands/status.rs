@@ -75,6 +75,10 @@ fn format_summary(status: &NodeStatus) -> String {
         status.disk.remaining_reserve_bytes >> 20,
         status.disk.reserve_bytes >> 20
     );
+    let seal = status.awaited_seal.as_ref().map(|seal| {
+        let reason = seal.delay_reason.as_deref().unwrap_or("this node's seal is not final yet");
+        format!("exits need one by base height {}: {reason}", seal.deadline)
+    });
     format_rows([
         ("ready", Some(readiness)),
         ("address", Some(status.address.to_string())),
@@ -87,6 +91,7 @@ fn format_summary(status: &NodeStatus) -> String {
         ("disk", Some(disk)),
         ("mirror disk", status.mirror_free_bytes.map(|it| format!("{} MiB available", it >> 20))),
         ("lease", status.lease_remaining_blocks.map(|count| format!("{count} blocks left"))),
+        ("seal", seal),
         ("side height", Some(status.side_height.to_string())),
         ("side balance", Some(status.side_balance.to_string())),
         ("base height", Some(base_height)),

@@ -17,12 +17,15 @@ mod execution;
 mod handle;
 mod maintenance;
 mod posting;
+pub mod prefix;
 mod routes;
 mod snapshots;
+pub mod sealing;
 
 pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};
 pub use handle::{GenesisLoader, SettledView, SettlementHandle};
+pub use posting::post_prefix_data;
 
 use crate::{Guard, Service};
 

@@ -19,8 +19,8 @@ use tovana_broadcaster::{Bidding, Class, Post};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYTES};
-use tovana_protocol::base::Tag;
-use tovana_protocol::{Amount, BaseHeight, Parameters};
+use tovana_protocol::base::{PostedSegments, PrefixSegments, Tag};
+use tovana_protocol::{Amount, BaseHeight, Digest, Parameters};
 use tovana_transport::run_blocking;
 
 use super::SettledView;
@@ -98,6 +98,43 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
+/// Posts, with no help from others, the data of a prefix that checkpoint `index` has. Returns once
+/// settlement has all of it, or no longer needs it.
+pub async fn post_prefix_data(guard: &Guard, index: u64, header_digest: Digest) -> anyhow::Result<()> {
+    loop {
+        let view = guard.settlement.get_view();
+        let Some(demanded) = list_demanded(&view).find(|it| it.index == index) else {
+            return Ok(());
+        };
+        let prefix = schedule::get_prefix(&view.records, index, &header_digest);
+        let Some(prefix) = prefix.filter(|it| it.availability != Availability::Posted) else {
+            return Ok(());
+        };
+        let mut next_height = view.height.next();
+        drop(view);
+        if guard.settlement.data.is_stored(&prefix) {
+            let deadline = demanded.get_posting_deadline(&guard.genesis.parameters);
+            let (sender, receiver) = mpsc::channel(1);
+            let produce = run_blocking(guard, move |guard| {
+                let is_missing = |segment_index: &u64| {
+                    let records = &guard.settlement.get_view().records;
+                    !schedule::is_prefix_segment_posted(records, index, &header_digest, *segment_index)
+                };
+                let build_tag = |post| Tag::PrefixSegments(PrefixSegments { header_digest, post });
+                let indexes = prefix.get_segment_range().filter(is_missing);
+                send_posts(guard, &prefix, indexes, build_tag, deadline, &sender)
+            });
+            tokio::try_join!(produce, confirm_posts(guard, receiver, Quota::new(1)))?;
+            next_height = next_height.max(guard.base.get_tip_height());
+        } else {
+            // The miss starts the download from the replica.
+            run_blocking(guard, move |guard| Ok(guard.settlement.data.load_log(&prefix).ok()))
+                .await?;
+        }
+        guard.settlement.wait_for_height(next_height).await;
+    }
+}
+
 /// Whether the replica has caught up with a live quorum, and lacks the checkpoint's log.
 async fn is_fork(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
     let last_index = checkpoint.segment_count.saturating_sub(1);
@@ -139,14 +176,17 @@ fn build_posts(
     let (range, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
     let stripe_length = (range.end - range.start).div_ceil(weight.div_ceil(STRIPE_BYTES));
     let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
-    let log = guard.settlement.data.load_log(checkpoint)?;
+    // A node that has just returned has no time left to wait for its turn.
+    let is_urgent = deadline.count_blocks_since(guard.base.get_tip_height())
+        <= guard.genesis.parameters.max_availability_delay / 2;
 
     // Nodes outside the committee all have every stripe, so each starts at another segment.
     let first_index = if duty.has_rank() { range.start } else { rand::random_range(range.clone()) };
-    let mut segments = (first_index..range.end)
+    let indexes = (first_index..range.end)
         .chain(range.start..first_index)
         .filter(|index| {
-            is_on_stripe(duty, checkpoint.index, (index - range.start) / stripe_length, round)
+            (is_urgent && !duty.has_rank())
+                || is_on_stripe(duty, checkpoint.index, (index - range.start) / stripe_length, round)
         })
         .filter(|index| {
             !schedule::is_segment_posted(
@@ -154,7 +194,21 @@ fn build_posts(
                 checkpoint.index,
                 *index,
             )
-        })
+        });
+    send_posts(guard, checkpoint, indexes, Tag::PostedSegments, deadline, sender)
+}
+
+/// Packs the segments of `checkpoint` at `indexes` into posts, until `deadline`.
+fn send_posts(
+    guard: &Guard,
+    checkpoint: &CheckpointRecord,
+    indexes: impl Iterator<Item = u64>,
+    build_tag: impl Fn(PostedSegments) -> Tag,
+    deadline: BaseHeight,
+    sender: &mpsc::Sender<DataPost>,
+) -> anyhow::Result<()> {
+    let log = guard.settlement.data.load_log(checkpoint)?;
+    let mut segments = indexes
         .map_while(|index| {
             Some((index, guard.settlement.data.get_segment(&checkpoint.into(), index)?.segment))
         })
@@ -162,7 +216,7 @@ fn build_posts(
     while guard.base.get_tip_height() < deadline
         && let Some(post) = schedule::pack_post(checkpoint.index, &log, &mut segments)
     {
-        sender.blocking_send((build_post(guard, &Tag::PostedSegments(post)), deadline))?;
+        sender.blocking_send((build_post(guard, &build_tag(post)), deadline))?;
     }
     Ok(())
 }

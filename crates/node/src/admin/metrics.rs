@@ -62,6 +62,11 @@ fn build_status_gauges(context: &Context) -> Registry {
     if let Some(block_count) = status.lease_remaining_blocks {
         add_gauge("lease_remaining_blocks", "Blocks until the lease ends", block_count.into());
     }
+    if let Some(seal) = &status.awaited_seal {
+        let help = "Blocks until exits wait only for a seal that is due; negative after that";
+        let block_count = f64::from(seal.deadline.0) - f64::from(status.base_tip_height.0);
+        add_gauge("seal_remaining_blocks", help, block_count);
+    }
     if let Some(block_count) = status.min_deadline_margin_blocks {
         let help = "The fewest blocks left for an unconfirmed move or Reject";
         add_gauge("min_deadline_margin_blocks", help, block_count as f64);

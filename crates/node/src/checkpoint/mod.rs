@@ -4,8 +4,11 @@
 pub(crate) mod draft;
 mod duty;
 mod expedited;
+mod prefix;
+pub(crate) mod seal;
 pub(crate) mod takeover;
 
+use anyhow::Context as _;
 use tovana_broadcaster::{Bidding, Class, Post, PostHandle};
 use tovana_chain::ToBitcoin;
 use tovana_guard::health::Duty;
@@ -18,6 +21,7 @@ use tovana_state::Store;
 use tovana_transport::run_blocking;
 
 pub(crate) use self::duty::Backlog;
+use self::draft::CheckpointLimit;
 use self::duty::CheckpointDuty;
 use crate::link::messages::{GetBacklog, ProveCheckpoint, ReplicaStatus};
 use crate::{Context, NodeKind, Service};
@@ -26,7 +30,11 @@ use crate::{Context, NodeKind, Service};
 const MAX_CHECKPOINT_BYTES: usize = 16 * 1024;
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
-    let mut services = vec![Service::from_task("checkpoint", post_checkpoints)];
+    let mut services = vec![
+        Service::from_task("checkpoint", post_checkpoints),
+        Service::from_task("prefix", prefix::post_prefixes),
+        Service::from_task("seal", seal::post_seals),
+    ];
     if context.kind == NodeKind::Operator {
         services.extend(takeover::build_services(context));
     }
@@ -45,15 +53,18 @@ impl UnconfirmedPost {
         });
     }
 
-    /// Posts the longest checkpoint from `start`, unless the previous one is still unconfirmed.
+    /// Posts a checkpoint from `start`, unless the previous one is still unconfirmed.
     async fn post_checkpoint(
         &mut self,
         context: &Context,
         start: &LogPosition,
+        limit: CheckpointLimit,
         build_post: impl FnOnce(&Tag) -> Post,
     ) -> anyhow::Result<()> {
         if self.0.is_none() {
-            let tag = Tag::Checkpoint(Box::new(fetch_checkpoint(context, start.clone()).await?));
+            let checkpoint = fetch_checkpoint(context, start.clone(), limit).await?;
+            let checkpoint = checkpoint.context("the log no longer extends the admitted one")?;
+            let tag = Tag::Checkpoint(Box::new(checkpoint));
             self.0 = Some((start.clone(), context.broadcaster.post(build_post(&tag))));
         }
         Ok(())
@@ -85,7 +96,8 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
                     .with_deadline(tip.add_blocks(parameters.availability_window / 8))
                     .with_min_fee(min_fee.to_bitcoin())
             };
-            regular.post_checkpoint(&context, &start, build_post).await?;
+            let limit = backlog.map_or(CheckpointLimit::Head, |it| select_limit(&context, &it, tip));
+            regular.post_checkpoint(&context, &start, limit, build_post).await?;
         }
         // A withdrawal that arrives before the next block can still have its checkpoint in it.
         loop {
@@ -100,8 +112,10 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
                         .with_deadline(tip.next())
                         .with_fee_cap(fee_cap.to_bitcoin())
                 };
+                let limit =
+                    backlog.map_or(CheckpointLimit::Head, |it| select_limit(&context, &it, tip));
                 expedited.0.iter().for_each(|(_, post)| post.raise_fee_cap(fee_cap.to_bitcoin()));
-                expedited.post_checkpoint(&context, &start, build_post).await?;
+                expedited.post_checkpoint(&context, &start, limit, build_post).await?;
             }
             let has_arrival =
                 move |status: &ReplicaStatus| status.withdrawal_count != withdrawal_count;
@@ -118,6 +132,19 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
     }
 }
 
+/// After an outage, receipts resume once the overdue operations have settled. A checkpoint settles
+/// only as a whole, and the imports of three days take 50 heights, so such a backlog is divided.
+fn select_limit(context: &Context, backlog: &Backlog, tip: BaseHeight) -> CheckpointLimit {
+    let (parameters, view) = (&context.genesis.parameters, context.settlement.get_view());
+    let is_long = tip.count_blocks_since(backlog.oldest_height) > parameters.inclusion_timeout;
+    match is_long && schedule::find_unsealed_height(&view.records, parameters).is_some() {
+        true => CheckpointLimit::BaseHeight(
+            backlog.oldest_height.add_blocks(parameters.availability_window),
+        ),
+        false => CheckpointLimit::Head,
+    }
+}
+
 /// Also returns the operators, or none if there is no backlog.
 async fn fetch_backlog(
     context: &Context,
@@ -128,11 +155,16 @@ async fn fetch_backlog(
     Ok((backlog, operators.unwrap_or_default()))
 }
 
-async fn fetch_checkpoint(context: &Context, start: LogPosition) -> anyhow::Result<Checkpoint> {
+/// Returns `None` if no header within `limit` extends `start`.
+async fn fetch_checkpoint(
+    context: &Context,
+    start: LogPosition,
+    limit: CheckpointLimit,
+) -> anyhow::Result<Option<Checkpoint>> {
     let settled = context.settlement.get_view();
     let rules = schedule::get_config(&settled.records, &settled.ledger).rules;
     let poster_key = context.keys.payout.get_output_key();
-    context.replica.call(&ProveCheckpoint { start, poster_key, rules }).await
+    context.replica.call(&ProveCheckpoint { start, limit, poster_key, rules }).await
 }
 
 /// Runs the schedule over the unfinalized blocks. A checkpoint that started at the final position

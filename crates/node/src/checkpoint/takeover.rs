@@ -19,7 +19,7 @@ use tovana_state::Tree;
 use tovana_transport::peer::{self, PeerRequest};
 
 use super::admit_checkpoint;
-use crate::link::messages::GetBacklog;
+use super::draft::CheckpointLimit;
 use crate::{Context, Service};
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -104,11 +104,9 @@ pub(crate) async fn has_admissible_backlog(
     view: &SettledView,
 ) -> anyhow::Result<bool> {
     let start = schedule::get_admitted_position(&view.records);
-    if context.replica.call(&GetBacklog { start: start.clone() }).await?.is_none() {
-        return Ok(false);
-    }
-    let checkpoint = super::fetch_checkpoint(context, start).await?;
-    Ok(is_admissible(&view.records, &view.ledger, context.base.get_tip_height(), checkpoint))
+    let checkpoint = super::fetch_checkpoint(context, start, CheckpointLimit::Head).await?;
+    let tip = context.base.get_tip_height();
+    Ok(checkpoint.is_some_and(|it| is_admissible(&view.records, &view.ledger, tip, it)))
 }
 
 /// The log of a slashed quorum is not, and waiting for it would halt the side chain for good.

@@ -22,6 +22,7 @@ use tovana_transport::link::LinkRequest;
 use tovana_transport::peer::Peer;
 
 use crate::checkpoint::Backlog;
+use crate::checkpoint::draft::CheckpointLimit;
 use crate::exits::LedgerCheck;
 use crate::fronting::audit::SettlementSummary;
 use crate::membership::MembershipStatus;
@@ -65,7 +66,12 @@ define_requests! {
     /// Also returns the operators, or `None` if the replica's log does not extend `start`.
     GetBacklog { start: LogPosition } -> Option<(Backlog, Vec<Address>)>;
     /// `rules` are settlement's, which change before those of a head that has no quorum.
-    ProveCheckpoint { start: LogPosition, poster_key: OutputKey, rules: Rules } -> Checkpoint;
+    ProveCheckpoint {
+        start: LogPosition, limit: CheckpointLimit, poster_key: OutputKey, rules: Rules
+    } -> Option<Checkpoint>;
+    GetCustodyLog {} -> Option<LogId>, timeout_seconds: 5;
+    /// Returns one of `logs` that is no longer than the replica's log, and is not a prefix of it.
+    FindConflict { logs: Vec<LogId> } -> Option<LogId>;
     /// Returns the evidence of each view, with the operators that it would slash.
     TakeEquivocationReports {} -> Vec<(Vec<Equivocation>, Vec<Address>)>;
     ListRollovers {

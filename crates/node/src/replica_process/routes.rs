@@ -69,6 +69,8 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
         }),
         route_query(context, draft::find_backlog),
         route_query(context, draft::prove_checkpoint),
+        route_query(context, draft::get_custody_log),
+        route_query(context, draft::find_conflict),
         route_query(context, move |context, view, request: ListRollovers| {
             // Presigning uses vault indexes and permits, although the registration then fails.
             if view.check_receipts_allowed().is_err() || !context.replica.is_irrevocable(view) {

@@ -8,6 +8,7 @@
 //! Both directions are streams, so a receipt waits for one hop each way and for no request.
 
 mod collector;
+mod limits;
 mod release;
 mod signer;
 
@@ -19,6 +20,7 @@ use tovana_ledger::Queries;
 use tovana_protocol::{Address, Signature};
 
 pub use self::collector::{Collector, collect_statements};
+pub use self::limits::{CustodyLimit, check_custody_limits};
 pub use self::signer::{Signer, sign_statements, stream_statements};
 use crate::View;
 

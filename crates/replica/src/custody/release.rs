@@ -68,7 +68,7 @@ impl Replica {
                     signatures =
                         self.wait_for_signatures(&required, &committee, segment_count).await?;
                 }
-                None => runtime::timeout(CUSTODY_TIMEOUT, chain.sync_segments(segment_count))
+                None => runtime::timeout(CUSTODY_TIMEOUT, chain.take_custody(segment_count))
                     .await
                     .map_err(|_| SubmitError::NotSynced)?,
             }
@@ -139,6 +139,16 @@ impl Replica {
 }
 
 impl Chain {
+    /// Returns once this node alone would settle the first `segment_count` segments. A watcher's seal
+    /// waits only for what it has signed, so it signs even if the signature goes to nobody.
+    async fn take_custody(&self, segment_count: u64) {
+        let must_sign = self.is_sealing_watcher(&self.get_view());
+        match must_sign {
+            true => self.wait_for_own_statement(segment_count).await,
+            false => self.sync_segments(segment_count).await,
+        }
+    }
+
     /// Whether the first `segment_count` segments of the followed log have the root `log_root`.
     pub(super) async fn follows_prefix(
         self: &Arc<Self>,

@@ -8,10 +8,10 @@ use axum::extract::State;
 use tokio::sync::{Notify, watch};
 use tovana_api::CustodyStatement;
 use tovana_ledger::Queries;
-use tovana_ledger::schedule::Suspension;
-use tovana_protocol::SecretKey;
+use tovana_ledger::schedule::{self, CheckpointRecord, Suspension};
+use tovana_protocol::{BaseHeight, Header, SecretKey};
 
-use super::SignedStatement;
+use super::{SignedStatement, check_custody_limits};
 use crate::chain::Chain;
 use crate::runtime::{self, Instant};
 use crate::sync::stream_latest;
@@ -48,6 +48,30 @@ impl Signer {
     }
 }
 
+impl Replica {
+    /// Returns the longest log for which this node has signed custody, unless a rollback or a
+    /// takeover has removed it. Blocks the thread.
+    pub fn get_custody_statement(&self) -> Result<Option<CustodyStatement>, StoreError> {
+        load_statement(&self.chain)
+    }
+}
+
+impl Chain {
+    /// Whether exits wait for this node's seal, and so for the log in its custody.
+    pub(super) fn is_sealing_watcher(&self, view: &View) -> bool {
+        view.state.get_config().rules.requires_seals()
+            && schedule::has_free_demands(&view.state, &self.custody_signer.key.get_address())
+    }
+
+    /// Returns once this node's own statement covers the first `segment_count` segments.
+    pub(super) async fn wait_for_own_statement(&self, segment_count: u64) {
+        let is_covered = |signed: &Option<SignedStatement>| {
+            signed.is_some_and(|signed| signed.statement.segment_count >= segment_count)
+        };
+        self.custody_signer.subscribe().wait_for(is_covered).await.ok();
+    }
+}
+
 pub async fn stream_statements(State(replica): State<Replica>) -> Body {
     stream_latest(replica.chain.custody_signer.subscribe(), |signed| *signed)
 }
@@ -68,13 +92,13 @@ async fn run_signer(
         chain.sync_head(|_| Ok(())).await?;
         publish_statement(chain, statement);
     }
-    let mut views = chain.watch_view();
+    let (mut views, mut limits) = (chain.watch_view(), LimitCheck::default());
     loop {
         while signer.latest.is_closed() {
             signer.new_subscriber.notified().await;
         }
         let view = Arc::clone(&views.borrow_and_update());
-        let Some(statement) = select_statement(chain, view).await? else {
+        let Some(statement) = select_statement(chain, view, &mut limits).await? else {
             runtime::timeout(POLL_INTERVAL, views.changed()).await.ok();
             continue;
         };
@@ -106,6 +130,7 @@ fn publish_statement(chain: &Chain, statement: CustodyStatement) {
 async fn select_statement(
     chain: &Arc<Chain>,
     view: Arc<View>,
+    limits: &mut LimitCheck,
 ) -> Result<Option<CustodyStatement>, StoreError> {
     let signed_count = chain.custody_signer.count_signed_segments();
     let (segment_count, log_root) = (view.header.segment_count, view.header.log_root);
@@ -113,7 +138,7 @@ async fn select_statement(
     if segment_count <= signed_count || chain.log.get_extent().gap.is_some() {
         return Ok(None);
     }
-    if can_settle_in_time(chain, &view) {
+    if can_settle_in_time(chain, &view) && limits.allows_view(chain, &view).await? {
         return Ok(Some(CustodyStatement { segment_count, log_root }));
     }
     drop(view);
@@ -135,4 +160,44 @@ fn can_settle_in_time(chain: &Chain, view: &View) -> bool {
         && chain.estimate_base_lag(view.state.get_imported_height()) <= chain.get_max_base_lag()
         && !chain.is_forked()
         && chain.check_view_irrevocable(view).is_ok()
+}
+
+/// Applies [`check_custody_limits`] to the schedule of the head, which is at most
+/// [`Chain::get_max_base_lag`] blocks old.
+#[derive(Default)]
+struct LimitCheck {
+    /// The pending checkpoints below this index are known to be in the followed log.
+    verified_end: u64,
+    /// The imported height at which that held for all of them.
+    verified_height: Option<BaseHeight>,
+}
+
+impl LimitCheck {
+    async fn allows_view(&mut self, chain: &Arc<Chain>, view: &View) -> Result<bool, StoreError> {
+        if !chain.is_sealing_watcher(view) {
+            return Ok(true);
+        }
+        let imported_height = view.state.get_imported_height();
+        let height = imported_height.add_blocks(chain.estimate_base_lag(imported_height));
+        // A certified header may understate its bytes.
+        let header = Header { byte_count: view.log.byte_count, ..view.header.clone() };
+        let (parameters, weight) =
+            (view.state.get_config().parameters, schedule::weigh_log(&header));
+        if check_custody_limits(&view.state, &parameters, height, weight).is_err() {
+            return Ok(false);
+        }
+        if self.verified_height == Some(imported_height) {
+            return Ok(true);
+        }
+        let pending = schedule::list_pending_checkpoints(&view.state);
+        let unverified = Vec::from_iter(pending.filter(|it| it.index >= self.verified_end));
+        for CheckpointRecord { index, segment_count, log_root, .. } in unverified {
+            if !chain.follows_prefix(segment_count, log_root).await? {
+                return Ok(false);
+            }
+            self.verified_end = index + 1;
+        }
+        self.verified_height = Some(imported_height);
+        Ok(true)
+    }
 }

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use tokio::sync::Semaphore;
-use tovana_protocol::{Digest, Segment, merkle};
+use tovana_protocol::{CertifiedHeader, Digest, Segment, SideHeight, merkle};
 
 use super::messages::ProvedSegment;
 use super::server::collect_segments;
@@ -60,6 +60,22 @@ impl Replica {
     pub fn follows_log(&self, log_root: Digest, segment_count: u64) -> Result<bool, StoreError> {
         Ok(segment_count <= self.count_stored_segments()
             && self.chain.log.compute_root(segment_count)? == log_root)
+    }
+
+    /// Whether the followed log is at least as long as the log `log_root`, and has another prefix.
+    pub fn conflicts_with_log(&self, log_root: Digest, segment_count: u64) -> Result<bool, StoreError> {
+        Ok(segment_count <= self.count_stored_segments()
+            && self.chain.log.compute_root(segment_count)? != log_root)
+    }
+
+    /// Returns the header of the longest prefix of the followed log that has at most
+    /// `max_segment_count` segments.
+    pub fn find_last_header(
+        &self,
+        max_segment_count: u64,
+    ) -> Result<Option<CertifiedHeader>, StoreError> {
+        let record = self.chain.log.find_last_header(max_segment_count, SideHeight(u64::MAX))?;
+        Ok(record.map(|record| record.certified))
     }
 
     /// Whether every action in segment `index` of the followed log has a valid signature.

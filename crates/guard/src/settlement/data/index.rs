@@ -68,9 +68,10 @@ impl PageIndex {
             .filter(|index| range.contains(index))
     }
 
-    /// Skips each page that overlaps an earlier one, so the result is a lower bound.
-    pub fn count_bytes(&self, log: LogId) -> u64 {
-        let (mut end, mut byte_count) = (0, 0);
+    /// Counts from segment `start` on. Skips each page that overlaps an earlier one, so the result is
+    /// a lower bound.
+    pub fn count_bytes(&self, log: LogId, start: u64) -> u64 {
+        let (mut end, mut byte_count) = (start, 0);
         for key in self.list_pages(log, u64::MAX) {
             if key.start >= end {
                 (end, byte_count) = (key.end, byte_count + key.byte_count);
