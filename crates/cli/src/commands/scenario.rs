@@ -46,6 +46,9 @@ pub struct Arguments {
     /// In a challenge flood, let every honest operator challenge as well as the watcher.
     #[arg(long)]
     operators_challenge: bool,
+    /// Add a second cosigning watcher, which seals every height at once and pays no exit.
+    #[arg(long)]
+    faulty_watcher: bool,
     #[command(flatten)]
     era: EraFlags,
 }
@@ -63,6 +66,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         transfer_rate: arguments.transfer_rate,
         slowdown: arguments.slowdown,
         has_challenging_operators: arguments.operators_challenge,
+        has_faulty_watcher: arguments.faulty_watcher,
         parameters: if arguments.short_windows {
             build_short_parameters()
         } else {

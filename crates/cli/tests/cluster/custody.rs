@@ -16,7 +16,6 @@ use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::{Tag, WatcherDemand};
 use tovana_protocol::{Action, Amount, Receipt, SignedAction};
 
-use crate::late_checkpoint::broadcast_tag;
 use crate::quorum_loss::mine_until;
 use crate::support::{Fixture, assert_passed};
 
@@ -124,7 +123,7 @@ async fn the_watcher_alone_settles_what_it_signed_before_every_node_was_killed()
     let (network_id, keys) =
         (devnet.network.genesis.compute_network_id(), devnet.config.derive_keys(WATCHER));
     let demand = WatcherDemand::sign(&network_id, &keys.identity, 0, u64::MAX);
-    broadcast_tag(&devnet, &Tag::WatcherDemand(demand)).await?;
+    devnet.broadcast_tag(&Tag::WatcherDemand(demand)).await?;
     mine_until(&devnet, |status| {
         status.pending_checkpoints.iter().any(|it| it.missing_segment_count.is_some())
     })

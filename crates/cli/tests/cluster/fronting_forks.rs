@@ -6,25 +6,22 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tovana_harness::check::Report;
-use tovana_harness::devnet::{BlockConsumer, NodeId};
-use tovana_harness::load::{self, Load, LoadOptions, RequestKind};
+use tovana_harness::devnet::NodeId;
 use tovana_harness::misbehaviour::forged_checkpoint::{ForgeCheckpoint, ReadSettledLedger};
 use tovana_harness::scenarios::Run;
-use tovana_harness::wait::{wait_for, wait_until};
+use tovana_harness::scenarios::steps::{admit_forged_checkpoint, record_transfers, sign_first_action, stop_mining};
+use tovana_harness::wait::wait_for;
 use tovana_ledger::schedule::SEGMENT_WEIGHT;
-use tovana_protocol::base::Tag;
 use tovana_protocol::{
-    Action, Amount, BaseHeight, Operation, Receipt, Segment, SignedAction, encode,
+    Action, Amount, BaseHeight, Receipt, Segment, encode,
 };
 
-use crate::payout_network::{AMOUNT, Request, STRANGER, list_mempool_tags};
+use crate::payout_network::{AMOUNT, Request, STRANGER};
 use crate::support::Fixture;
 
 const FORGER: NodeId = NodeId::Operator(0);
 const TIMEOUT: Duration = Duration::from_secs(180);
 const BLOCK_INTERVAL_MS: u64 = 200;
-/// Above the bid of any honest checkpoint in a block that has room.
-const FORGER_FEE: Amount = Amount(1_000_000);
 /// Makes a fork longer than the real log for the whole test. Replicas that can tell that the settled
 /// log is a fork prove no state, and the audit of the run could then read none.
 const PADDING_SEGMENT_COUNT: usize = 8_192;
@@ -49,34 +46,8 @@ async fn run_attack(
     result.unwrap().map(|()| report)
 }
 
-fn sign_transfer(run: &Run, account: u64, action: Action) -> Operation {
-    let key = run.devnet.config.get_accounts().derive_account_key(account);
-    SignedAction::sign(run.client.get_network_id(), &key, 0, action).into()
-}
-
-/// Sends a transfer that the history records.
-async fn record_transfer(run: &Run, sender: u64, recipient: u64, amount: Amount) -> Result<()> {
-    let kind = RequestKind::Transfer { recipient };
-    let requests = [load::Request { offset: Duration::ZERO, kind, sender, amount }].into_iter();
-    Load::start(&run.client, &run.history, requests, LoadOptions::default()).await?.wait().await
-}
-
-/// Stops the base clock, and waits until the log has imported every final block.
-async fn stop_mining(run: &Run) -> Result<()> {
-    run.devnet.base_admin.set_block_interval(None).await?;
-    run.devnet.wait_for_final_block(FORGER, &BlockConsumer::ALL).await
-}
-
-/// Puts the forged checkpoint into the next block, and mines until it is final.
 async fn admit_checkpoint(run: &Run, request: ForgeCheckpoint) -> Result<u64> {
-    let request = ForgeCheckpoint { min_fee: FORGER_FEE, ..request };
-    let resume_mining = async {
-        let is_forged = |tag: &Tag| matches!(tag, Tag::Checkpoint(it) if it.certified_header.header.parent_state_root.0 == [0xff; 32]);
-        let is_posted = async || Ok(list_mempool_tags(&run.devnet).await?.iter().any(is_forged));
-        wait_until("the forged checkpoint is posted", TIMEOUT, is_posted).await?;
-        run.set_block_interval(BLOCK_INTERVAL_MS).await
-    };
-    Ok(tokio::try_join!(run.devnet.call_node(FORGER, &request, TIMEOUT), resume_mining)?.0)
+    admit_forged_checkpoint(run, FORGER, request, BLOCK_INTERVAL_MS).await
 }
 
 /// Returns the settled balance of `account`, once `segment_count` segments have settled.
@@ -98,12 +69,12 @@ async fn fork_before_a_withdrawal(run: &Run) -> Result<()> {
     let request = Request::sign(&run.devnet, 0, AMOUNT, 5_000).await?;
     run.set_block_interval(BLOCK_INTERVAL_MS).await?;
     run.wait_for_blocks(2).await?;
-    stop_mining(run).await?;
+    stop_mining(run, FORGER).await?;
     let receipt = submit_request(run, &request).await?;
-    record_transfer(run, 1, 2, Amount(7)).await?;
+    record_transfers(run, vec![(1, 2, Amount(7))]).await?;
 
     let action = Action::Transfer { recipient: STRANGER, amount: Amount(900_000) };
-    let segment = Segment::Operations(vec![encode(&sign_transfer(run, 0, action))]);
+    let segment = Segment::Operations(vec![encode(&sign_first_action(run, 0, action))]);
     // A repeated import is a no-op.
     let imported_height = receipt.certified_header.header.base_height;
     let mut segments = vec![Segment::Import(imported_height); PADDING_SEGMENT_COUNT];
@@ -117,7 +88,7 @@ async fn fork_before_a_withdrawal(run: &Run) -> Result<()> {
 
     // The fork goes on to import every block in which an operator could have paid.
     run.wait_for_blocks(2 * run.get_parameters().fronting_timeout).await?;
-    stop_mining(run).await?;
+    stop_mining(run, FORGER).await?;
     let heights = imported_height.0 + 1..=run.base.get_tip_height().await?.0 - 5;
     segments.extend(heights.map(|height| Segment::Import(BaseHeight(height))));
     let segment_count = admit_checkpoint(run, build_request(segments)).await?;
@@ -150,14 +121,14 @@ async fn understate_the_bytes_of_a_credit(run: &Run) -> Result<()> {
         Request::sign(&run.devnet, 0, OVERDRAFT, 5_000).await?,
         Request::sign(&run.devnet, 1, OVERDRAFT, 5_000).await?,
     ];
-    stop_mining(run).await?;
+    stop_mining(run, FORGER).await?;
     // The first segment of a checkpoint always executes.
-    record_transfer(run, 4, 5, Amount(7)).await?;
+    record_transfers(run, vec![(4, 5, Amount(7))]).await?;
     let (accounts, mut missing_byte_count, mut real_count) =
         (run.devnet.config.get_accounts(), 0, None);
     for (sender, recipient) in [(2, 0), (3, 1)] {
         let recipient = accounts.derive_account_key(recipient).get_address();
-        let operation = sign_transfer(run, sender, Action::Transfer { recipient, amount: AMOUNT });
+        let operation = sign_first_action(run, sender, Action::Transfer { recipient, amount: AMOUNT });
         let receipt = run.client.submit(&operation).await?;
         let byte_count = Segment::Operations(vec![encode(&operation)]).count_bytes() as u64;
         missing_byte_count += SEGMENT_WEIGHT + byte_count;
@@ -171,7 +142,7 @@ async fn understate_the_bytes_of_a_credit(run: &Run) -> Result<()> {
         run.wait_for_blocks(2 * run.get_parameters().fronting_timeout).await?;
         // This transfer follows the import of every block in which an operator could have paid.
         let action = Action::Transfer { recipient: STRANGER, amount: AMOUNT };
-        let receipt = run.client.submit(&sign_transfer(run, 6 + account, action)).await?;
+        let receipt = run.client.submit(&sign_first_action(run, 6 + account, action)).await?;
         let segment_count = receipt.proof.segment_proof.leaf_index + 1;
         let balance = wait_for_settled_balance(run, account, segment_count).await?;
         assert_eq!(balance, accounts.starting_balance);

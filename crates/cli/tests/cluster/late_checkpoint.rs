@@ -1,9 +1,8 @@
-//! The boundary of P2: acknowledged transfers that no checkpoint covers when forced progress
-//! begins. They execute after the forced imports, so every replica must roll back.
+//! The boundary of P2: acknowledged transfers that no checkpoint covers when a faulty watcher's
+//! seal starts forced progress. They execute after the forced imports, so every replica must roll back.
 
 use std::time::Duration;
 
-use tovana_chain::{Coin, Keys, ToBitcoin, fund_transaction};
 use tovana_client::Client;
 use tovana_client::api::{SettlementStatus, route};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
@@ -111,16 +110,6 @@ impl Cluster {
     }
 }
 
-pub async fn broadcast_tag(devnet: &Devnet, tag: &Tag) -> anyhow::Result<()> {
-    let (key, amount) = (Keys::from_seed([1; 32]).payout, bitcoin::Amount::from_sat(10_000));
-    let output = bitcoin::TxOut { value: amount, script_pubkey: key.build_script() };
-    let txid = devnet.base_admin.request_coins(vec![output]).await?;
-    let coin = Coin { outpoint: bitcoin::OutPoint::new(txid, 0), amount, height: None };
-    let funded = fund_transaction(&key, &[coin], vec![tag.to_output().to_bitcoin()], amount / 2)?;
-    devnet.base.broadcast(&funded.transaction).await?;
-    Ok(())
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_roll_back_to_the_order_of_forced_progress() -> anyhow::Result<()> {
     let fixture = Fixture::acquire().await;
@@ -155,7 +144,8 @@ async fn replicas_roll_back_to_the_order_of_forced_progress() -> anyhow::Result<
     cluster.devnet.kill_nodes(&cluster.devnet.list_operators());
     let posted =
         encode(&cluster.sign_transfer(PAYER, 0, BASE_PAYEE, cluster.get_spendable_balance()));
-    broadcast_tag(&cluster.devnet, &Tag::Operations(vec![posted])).await?;
+    cluster.devnet.broadcast_tag(&Tag::Operations(vec![posted])).await?;
+    cluster.devnet.seal_next_block().await?;
     let block_count = cluster.devnet.network.genesis.parameters.inclusion_timeout + 20;
     cluster.devnet.base_admin.mine_blocks(block_count).await?;
     cluster.wait_for_settlement("forced progress begins", |status| status.is_forced).await?;

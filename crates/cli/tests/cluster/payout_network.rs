@@ -81,16 +81,6 @@ impl Request {
     }
 }
 
-pub async fn list_mempool_tags(devnet: &Devnet) -> Result<Vec<Tag>> {
-    let url = format!("{}/mempool/txids", devnet.network.base_url);
-    let mut tags = Vec::new();
-    for txid in reqwest::get(url).await?.json::<Vec<_>>().await? {
-        let transaction = devnet.base.get_transaction(txid).await?;
-        tags.extend(transaction.and_then(|it| Tag::from_transaction(&it.to_protocol())));
-    }
-    Ok(tags)
-}
-
 impl Network {
     pub async fn start(config: DevnetConfig) -> Result<Self> {
         let devnet = Devnet::start(DevnetConfig { block_interval: None, ..config }).await?;
@@ -137,7 +127,7 @@ impl Network {
             }
         }
         let is_posted =
-            async || Ok(list_mempool_tags(&self.devnet).await?.iter().any(has_operation));
+            async || Ok(self.devnet.list_mempool_tags().await?.iter().any(has_operation));
         wait_until("a checkpoint of the operation is posted", TIMEOUT, is_posted).await?;
         Ok(tip + 1)
     }

@@ -16,7 +16,7 @@ use tovana_harness::load::withdrawals::follow_withdrawal;
 use tovana_harness::wait::wait_until;
 use tovana_protocol::base::Tag;
 
-use crate::payout_network::{AMOUNT, Network, STRANGER, list_mempool_tags};
+use crate::payout_network::{AMOUNT, Network, STRANGER};
 use crate::support::Fixture;
 
 async fn race_a_forced_exit_and_a_reorg(network: &Network) -> Result<()> {
@@ -257,7 +257,7 @@ async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() ->
     let wallet =
         Wallet::new(network.client.clone(), devnet.config.get_accounts().derive_account_keys(0));
     let is_posted = async || {
-        Ok(list_mempool_tags(devnet).await?.iter().any(|tag| matches!(tag, Tag::Operations(_))))
+        Ok(devnet.list_mempool_tags().await?.iter().any(|tag| matches!(tag, Tag::Operations(_))))
     };
     tokio::select! {
         result = follow_withdrawal(&wallet, exit, |_| {}) => panic!("the exit ended: {result:?}"),

@@ -14,7 +14,6 @@ use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::{Tag, WatcherDemand};
 use tovana_protocol::{Action, Amount, BaseHeight, Era, Header, Receipt, SignedAction};
 
-use crate::late_checkpoint::broadcast_tag;
 use crate::support::Fixture;
 
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -183,7 +182,7 @@ async fn watcher_posts_an_honest_checkpoint_that_is_demanded_with_no_operator_le
     let (network_id, keys) =
         (devnet.network.genesis.compute_network_id(), devnet.config.derive_keys(WATCHER));
     let demand = WatcherDemand::sign(&network_id, &keys.identity, 0, u64::MAX);
-    broadcast_tag(&devnet, &Tag::WatcherDemand(demand)).await?;
+    devnet.broadcast_tag(&Tag::WatcherDemand(demand)).await?;
     mine_until(&devnet, is_demanded).await?;
     mine_until(&devnet, |it| it.segment_count > index || it.pending_checkpoints.is_empty()).await?;
     assert!(watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.segment_count > index);

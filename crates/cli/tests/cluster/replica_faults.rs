@@ -134,7 +134,7 @@ async fn check_guarding(
         devnet.kill_nodes(&[CHEATER]);
         let request = network.sign_request(1, 5_000).await?;
         network.post_forced_exit(&request).await?;
-        admin.mine_blocks(parameters.inclusion_timeout).await?;
+        devnet.mine_without_absence(parameters.inclusion_timeout).await?;
         admin.set_block_interval(BLOCK_INTERVAL).await?;
         assert_eq!(network.wait_for_payout(&request, None).await?.1, devnet.get_address(WATCHER));
 

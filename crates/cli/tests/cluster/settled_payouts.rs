@@ -98,7 +98,7 @@ async fn watcher_that_a_fork_has_slashed_pays_an_exit_and_redeems() -> Result<()
 
     let request = network.sign_request(2, 5_000).await?;
     network.post_forced_exit(&request).await?;
-    admin.mine_blocks(devnet.config.parameters.inclusion_timeout).await?;
+    devnet.mine_without_absence(devnet.config.parameters.inclusion_timeout).await?;
     assert_eq!(network.wait_for_payout(&request, None).await?.1, address);
     let read = ReadSettledLedger { addresses: Vec::new(), vault_indexes: vec![vaults[1].index] };
     wait_until("the watcher redeems its credit", TIMEOUT, async || {

@@ -13,7 +13,6 @@ use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction, encode};
 
 use crate::damaged_files::kill_node;
-use crate::late_checkpoint::broadcast_tag;
 use crate::support::{EXECUTABLE, Fixture};
 
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -97,7 +96,8 @@ async fn forced_progress_reports_no_balance_that_the_unsettled_log_has_spent() -
     execute_transfer(&devnet).await?;
     wait_for_payer_nonce(&devnet, Some(1)).await?;
     devnet.kill_nodes(&devnet.config.list_members());
-    broadcast_tag(&devnet, &Tag::Operations(Vec::new())).await?;
+    devnet.broadcast_tag(&Tag::Operations(Vec::new())).await?;
+    devnet.seal_next_block().await?;
     devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.inclusion_timeout + 20).await?;
 
     devnet.start_node(WATCHER)?;
@@ -209,7 +209,7 @@ async fn a_cut_off_watcher_that_gets_no_certificate_reports_no_old_account() {
     cut_operator_links(&devnet, &links).await.unwrap();
     // A posted transfer has no receipt, so the watcher gets no certificate.
     let transfer = encode(&sign_transfer(&devnet, BASE_PAYEE));
-    broadcast_tag(&devnet, &Tag::Operations(vec![transfer])).await.unwrap();
+    devnet.broadcast_tag(&Tag::Operations(vec![transfer])).await.unwrap();
     // No checkpoint of the blocks that these make final can be final itself.
     let confirmations = devnet.network.genesis.parameters.confirmations;
     devnet.base_admin.mine_blocks(confirmations).await.unwrap();
@@ -240,8 +240,9 @@ async fn a_quorum_that_returns_does_not_hide_the_order_of_forced_progress() -> R
     execute_transfer(&devnet).await?;
     let (members, parameters) = (devnet.config.list_members(), &devnet.network.genesis.parameters);
     devnet.kill_nodes(&members);
-    broadcast_tag(&devnet, &Tag::Operations(vec![encode(&sign_transfer(&devnet, BASE_PAYEE))]))
+    devnet.broadcast_tag(&Tag::Operations(vec![encode(&sign_transfer(&devnet, BASE_PAYEE))]))
         .await?;
+    devnet.seal_next_block().await?;
     let tip = devnet.base_admin.mine_blocks(parameters.inclusion_timeout + 20).await?;
 
     devnet.restart_nodes(&members)?;

@@ -119,8 +119,7 @@ async fn key_of_an_exit_is_read_while_no_operator_is_left() {
         exited.first.kill_at_event(&exit, "posted")
     );
     devnet
-        .base_admin
-        .mine_blocks(devnet.network.genesis.parameters.inclusion_timeout)
+        .mine_without_absence(devnet.network.genesis.parameters.inclusion_timeout)
         .await
         .unwrap();
     exited.first.run_wallet(&exit).await;

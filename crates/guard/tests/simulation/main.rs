@@ -4,6 +4,7 @@
 mod adversary;
 mod checker;
 mod network;
+mod outages;
 mod watcher;
 
 use rand::{RngExt, SeedableRng};

@@ -41,6 +41,21 @@ impl Devnet {
         Ok(tip)
     }
 
+    /// Mines `block_count` blocks in steps, each once every running guard has seen the last. A node
+    /// that misses a whole lease counts as having been away, and postpones its seal.
+    pub async fn mine_without_absence(&self, block_count: u32) -> anyhow::Result<()> {
+        let step_blocks = self.network.genesis.parameters.lease_renewal_interval;
+        for mined_count in (0..block_count).step_by(step_blocks as usize) {
+            let tip = self.base_admin.mine_blocks(step_blocks.min(block_count - mined_count)).await?;
+            for node in self.list_running_nodes().into_iter().filter(|node| *node != NodeId::Base) {
+                let admin = self.connect_admin(node);
+                let has_tip = async || Ok(admin.get_node_status().await?.base_tip_height.0 >= tip);
+                wait_until(&format!("{node} has block {tip}"), BLOCK_TIMEOUT, has_tip).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Waits until `consumers` of `node` are at the last final block, and not beyond it.
     pub async fn wait_for_final_block(
         &self,

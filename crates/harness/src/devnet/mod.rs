@@ -11,6 +11,7 @@ mod gateway;
 mod links;
 mod lockstep;
 mod process;
+mod tags;
 mod upgrade;
 
 use std::collections::BTreeMap;

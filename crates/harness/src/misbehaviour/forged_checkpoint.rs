@@ -20,8 +20,10 @@ use tovana_transport::peer::{self, PeerRequest};
 
 use crate::devnet::Devnet;
 
+pub const FORGED_STATE_ROOT: Digest = Digest([0xff; 32]);
+
 /// Answers once settlement has admitted the checkpoint, with the length of the forged log.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct ForgeCheckpoint {
     /// The seeds of the identity keys of the genesis committee.
     pub committee_seeds: Vec<[u8; 32]>,
@@ -177,7 +179,7 @@ fn build_fork(
     start: u64,
 ) -> anyhow::Result<Quorum> {
     request.segments.iter().for_each(|segment| quorum.append_segment(segment.clone()));
-    quorum.header.parent_state_root = Digest([0xff; 32]);
+    quorum.header.parent_state_root = FORGED_STATE_ROOT;
     quorum.header.byte_count -= request.missing_byte_count;
 
     if !request.is_withheld {

@@ -1,5 +1,7 @@
 //! Runs the schedule over a recorded base chain, to learn what became of each checkpoint.
 
+use std::collections::BTreeMap;
+
 use tovana_chain::ToProtocol;
 use tovana_ledger::schedule::{self, Availability, BlockContext, CheckpointRecord};
 use tovana_protocol::{Address, BaseHeight, Genesis, NetworkId, Parameters};
@@ -20,6 +22,8 @@ pub struct TrackedCheckpoint {
     /// The block in which the last demanded segment was posted.
     pub posted_height: Option<BaseHeight>,
     pub state: CheckpointState,
+    /// The length of the admitted log at the start of the height at which it stopped being pending.
+    pub admitted_count: u64,
 }
 
 pub struct CheckpointTracker {
@@ -27,8 +31,8 @@ pub struct CheckpointTracker {
     parameters: Parameters,
     store: Tree,
     transaction_count: usize,
-    /// By checkpoint index.
-    pub checkpoints: Vec<TrackedCheckpoint>,
+    /// By index. A prefix that settles at the height of its admission is missing.
+    pub checkpoints: BTreeMap<u64, TrackedCheckpoint>,
 }
 
 impl CheckpointTracker {
@@ -36,11 +40,16 @@ impl CheckpointTracker {
         let mut store = Tree::default();
         schedule::initialize(&mut store, genesis);
         let (network_id, parameters) = (genesis.compute_network_id(), genesis.parameters.clone());
-        Self { network_id, parameters, store, transaction_count: 0, checkpoints: Vec::new() }
+        Self { network_id, parameters, store, transaction_count: 0, checkpoints: BTreeMap::new() }
     }
 
     pub fn get_settled_segment_count(&self) -> u64 {
         schedule::get_progress(&self.store).segment_count
+    }
+
+    /// Returns the index after that of the last tracked checkpoint.
+    pub fn get_end_index(&self) -> u64 {
+        self.checkpoints.last_key_value().map_or(0, |(index, _)| index + 1)
     }
 
     /// Reads the blocks that `chain` has gained since the last call.
@@ -48,6 +57,7 @@ impl CheckpointTracker {
         let first_height = schedule::get_progress(&self.store).height.next();
         for height in (first_height.0..=chain.get_tip_height().0).map(BaseHeight) {
             schedule::begin_block(&mut self.store, &self.parameters, height);
+            let admitted_count = schedule::get_admitted_position(&self.store).log.get_leaf_count();
             let block = BlockContext {
                 network_id: &self.network_id,
                 parameters: &self.parameters,
@@ -70,20 +80,19 @@ impl CheckpointTracker {
                         schedule::observe_tag(&mut self.store, &block, &transaction, tag, verify);
                 }
             }
-            self.update_checkpoints(height);
+            self.update_checkpoints(height, admitted_count);
         }
     }
 
-    fn update_checkpoints(&mut self, height: BaseHeight) {
+    fn update_checkpoints(&mut self, height: BaseHeight, admitted_count: u64) {
         let settled_count = self.get_settled_segment_count();
-        let admitted = schedule::get_checkpoint(&self.store, self.checkpoints.len() as u64);
         let state = CheckpointState::Pending;
-        self.checkpoints.extend(admitted.map(|record| TrackedCheckpoint {
-            record,
-            posted_height: None,
-            state,
-        }));
-        for tracked in self.checkpoints.iter_mut().filter(|tracked| tracked.state == state) {
+        for record in schedule::list_pending_checkpoints(&self.store) {
+            let tracked = TrackedCheckpoint { record, posted_height: None, state, admitted_count };
+            self.checkpoints.entry(tracked.record.index).or_insert(tracked);
+        }
+        for tracked in self.checkpoints.values_mut().filter(|tracked| tracked.state == state) {
+            tracked.admitted_count = admitted_count;
             match schedule::get_checkpoint(&self.store, tracked.record.index) {
                 Some(record) => tracked.record = record,
                 None if tracked.record.segment_count <= settled_count => {

@@ -51,7 +51,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
         measurements = measure_posting(run, &tracker, &*run.read_final_chain().await?)?;
         claim_against_withheld_data(run, &mut tracker, vaults).await?;
         let void =
-            tracker.checkpoints.iter().filter(|tracked| tracked.state == CheckpointState::Void);
+            tracker.checkpoints.values().filter(|tracked| tracked.state == CheckpointState::Void);
         measurements.push(("void_checkpoint_count", void.count() as u64));
         Ok(())
     })
@@ -92,7 +92,7 @@ async fn demand_honest_data(run: &Run, tracker: &mut CheckpointTracker) -> anyho
     demand_data().await?;
     // The demand also covers newer checkpoints, which may be posted after older ones settle early.
     tracker.follow_chain(&*run.read_final_chain().await?);
-    let last_index = tracker.checkpoints.len() as u64 - 1;
+    let last_index = tracker.get_end_index() - 1;
     wait_for_state(run, tracker, last_index, CheckpointState::Settled).await
 }
 
@@ -103,7 +103,7 @@ fn measure_posting(
     chain: &Chain,
 ) -> anyhow::Result<Vec<(&'static str, u64)>> {
     let (mut margins, mut demanded_bytes) = (Vec::new(), 0);
-    for tracked in tracker.checkpoints.iter().filter(|it| it.state != CheckpointState::Pending) {
+    for tracked in tracker.checkpoints.values().filter(|it| it.state != CheckpointState::Pending) {
         let record = &tracked.record;
         ensure!(
             tracked.state != CheckpointState::Void,
@@ -148,7 +148,7 @@ async fn claim_against_withheld_data(
     let segment_count = run.devnet.call_node(CHEATER, &request, CALL_TIMEOUT).await?;
     tracker.follow_chain(&*run.read_final_chain().await?);
     let forged =
-        tracker.checkpoints.iter().find(|tracked| tracked.record.segment_count == segment_count);
+        tracker.checkpoints.values().find(|tracked| tracked.record.segment_count == segment_count);
     let forged = forged.context("the forged checkpoint is not admitted")?.record.clone();
     if run.options.era_2.is_some() {
         // Era 2 admits the real log behind a fork, as it would an honest checkpoint in flight.
@@ -164,7 +164,7 @@ async fn claim_against_withheld_data(
     wait_for_state(run, tracker, forged.index, CheckpointState::Void).await?;
     let is_void = |tracked: &&TrackedCheckpoint| tracked.state == CheckpointState::Void;
     let void_count = match run.options.era_2 {
-        Some(_) => tracker.checkpoints.iter().filter(is_void).count() as u64,
+        Some(_) => tracker.checkpoints.values().filter(is_void).count() as u64,
         None => 1,
     };
     wait_for_claims(run, "the claims are resolved", &[CHEATER], VAULT_COUNT, is_resolved).await?;
@@ -206,7 +206,7 @@ async fn wait_for_next_checkpoints(
     tracker: &mut CheckpointTracker,
 ) -> anyhow::Result<()> {
     tracker.follow_chain(&*run.read_final_chain().await?);
-    let index = tracker.checkpoints.len() as u64 + 1;
+    let index = tracker.get_end_index() + 1;
     wait_for_state(run, tracker, index, CheckpointState::Pending).await
 }
 
@@ -219,7 +219,9 @@ async fn wait_for_state(
     let description = format!("checkpoint {index} is {expected:?}");
     run.wait_for_chain(&description, run.get_parameters().inclusion_timeout, |chain| {
         tracker.follow_chain(chain);
-        tracker.checkpoints.get(index as usize).is_some_and(|tracked| tracked.state == expected)
+        // The index of a prefix that settled at once is missing.
+        let next = tracker.checkpoints.range(index..).next();
+        next.is_some_and(|(_, tracked)| tracked.state == expected)
     })
     .await
 }

@@ -29,7 +29,7 @@ const LOAD_BLOCK_INTERVAL_MS: u64 = 500;
 const WAITING_BLOCK_INTERVAL_MS: u64 = 20;
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 /// Two days of 60-second blocks.
-const EXIT_LIMIT_BLOCKS: u32 = 2_880;
+pub(super) const EXIT_LIMIT_BLOCKS: u32 = 2_880;
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let config = configure_operators(options.build_devnet_config(), "without:payer");

@@ -4,6 +4,7 @@ mod bank_run;
 mod challenge_flood;
 mod chaos;
 mod checkpoint_tracker;
+mod clock;
 mod colluding_quorum;
 mod data_withholding;
 pub mod disputes;
@@ -11,6 +12,7 @@ mod eviction;
 pub mod false_claim;
 mod fee_reserve;
 pub mod forced_exit;
+mod forked_quorum;
 mod frivolous_challenge;
 mod options;
 mod presign_dropout;
@@ -19,6 +21,8 @@ mod remittance;
 mod resource_exhaustion;
 mod rotation;
 mod run;
+pub mod steps;
+mod total_outage;
 pub mod upgrade;
 mod withdrawal_surge;
 
@@ -48,6 +52,8 @@ scenarios! {
     "chaos" => chaos::run_scenario,
     "chaos-short" => chaos::run_short_scenario,
     "quorum-loss" => quorum_loss::run_scenario,
+    "total-outage" => total_outage::run_scenario,
+    "forked-quorum" => forked_quorum::run_scenario,
     "rotation" => rotation::run_scenario,
     "upgrade" => upgrade::run_scenario,
     "presign-dropout" => presign_dropout::run_scenario,

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::{Era, EraParameters, Parameters};
 
-use crate::devnet::DevnetConfig;
+use crate::devnet::{BlockConsumer, DevnetConfig, NodeId};
 
 /// Every operator sends each vote to every other, which takes most of the CPU of a scenario.
 const LONG_SIDE_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
@@ -32,6 +32,11 @@ pub struct Options {
     pub era_2: Option<EraParameters>,
     /// In a challenge flood, every honest operator challenges as well as the watcher.
     pub has_challenging_operators: bool,
+    /// A second cosigning watcher seals every height at once, and helps no log to settle.
+    pub has_faulty_watcher: bool,
+    /// Unless it is empty, each base block waits until these parts of every running node have
+    /// processed the last final one. That suits a test on a loaded machine, and proves no deadline.
+    pub lockstep_consumers: &'static [BlockConsumer],
 }
 
 impl Options {
@@ -47,6 +52,8 @@ impl Options {
             transfer_rate: None,
             slowdown: 1.0,
             has_challenging_operators: false,
+            has_faulty_watcher: false,
+            lockstep_consumers: &[],
             parameters: Parameters::default(),
             era_2: build_era_parameters(Era::NEWEST),
         }
@@ -88,16 +95,21 @@ impl Options {
 
     /// Returns a devnet of this size in `output_directory/devnet`, for the scenario to adjust.
     pub fn build_devnet_config(&self) -> DevnetConfig {
-        DevnetConfig {
+        let mut config = DevnetConfig {
             seed: self.seed,
             operator_count: self.operator_count,
             account_count: self.account_count,
             parameters: self.parameters.clone(),
             era_2: self.era_2,
-            block_interval: Some(self.scale_interval(1_000)),
+            block_interval: self.lockstep_consumers.is_empty().then(|| self.scale_interval(1_000)),
             side_block_interval: (self.slowdown > 1.0).then_some(LONG_SIDE_BLOCK_INTERVAL),
             ..DevnetConfig::new(self.output_directory.join("devnet"), &self.executable)
+        };
+        if self.has_faulty_watcher {
+            config.watcher_count = 2;
+            config.misbehaviours.insert(NodeId::Watcher(1), "premature-seals".into());
         }
+        config
     }
 
     /// The same with fewer side blocks, for a scenario with no goal for the latency of receipts.

@@ -12,15 +12,14 @@ use tovana_client::api::route;
 use tovana_protocol::base::Tag;
 
 use super::disputes::WATCHER;
-use super::{Options, Run};
+use super::{Options, Run, steps};
 use crate::check::{Chain, Report};
 use crate::devnet::NodeId;
-use crate::load::{Load, LoadOptions, Workload};
+use crate::load::Load;
 use crate::wait::wait_until;
 
 /// The smallest committee whose surviving majority still tolerates a fault.
 const MIN_OPERATOR_COUNT: usize = 7;
-const TRANSFER_RATE: usize = 3_000;
 const LOAD_BLOCK_COUNT: u32 = 10;
 const LOAD_BLOCK_INTERVAL_MS: u64 = 500;
 const WAITING_BLOCK_INTERVAL_MS: u64 = 100;
@@ -89,13 +88,6 @@ fn choose_lost_operators(run: &Run) -> Vec<NodeId> {
 /// Each phase has half of the accounts, because the loss leaves the first one's nonces unknown.
 async fn start_load(run: &Run, phase_index: u64) -> anyhow::Result<Load> {
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
-    let (accounts, rate) =
-        (run.devnet.config.get_accounts(), run.options.get_transfer_rate(TRANSFER_RATE));
-    let half = accounts.account_count / 2;
-    let workload = Workload {
-        accounts: phase_index * half..(phase_index + 1) * half,
-        ..Workload::new(&accounts, rate, 2 * STEP_TIMEOUT)
-    };
-    Load::start(&run.client, &run.history, workload.generate_requests()?, LoadOptions::default())
-        .await
+    let half = run.options.account_count / 2;
+    steps::start_load(run, phase_index * half..(phase_index + 1) * half).await
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::Context as _;
 use tokio::sync::{Mutex, MutexGuard};
@@ -30,6 +31,8 @@ pub struct Run {
     pub base: BaseClient,
     pub history: HistoryWriter,
     chain: Mutex<ChainRecorder>,
+    /// The least time between two blocks in lockstep. It is locked while a block is mined.
+    pub(super) lockstep_interval: Mutex<Option<Duration>>,
     /// The genesis after the upgrade to each era, or its renewal.
     upgraded_geneses: [OnceLock<Genesis>; Era::ALL.len()],
 }
@@ -44,7 +47,8 @@ impl Run {
     ) -> anyhow::Result<Report> {
         let run = Self::start(options, config).await?;
         let script_result = tokio::select! {
-            result = script(&run) => result,
+            result = async { (script(&run).await, run.lockstep_interval.lock().await).0 } => result,
+            result = run.mine_in_lockstep() => result,
             error = run.devnet.wait_for_crash() => Err(error),
         };
         // A script that ended early has dropped its load, which still records what was in flight.
@@ -86,6 +90,7 @@ impl Run {
             client: devnet.build_client()?,
             base: devnet.base.clone(),
             chain: Mutex::new(ChainRecorder::create(directory)?),
+            lockstep_interval: Mutex::default(),
             upgraded_geneses: Default::default(),
             devnet,
             history,
@@ -110,12 +115,6 @@ impl Run {
         network.save(&self.options.output_directory.join(NETWORK_FILE_NAME))?;
         let index = usize::from(network.genesis.get_era().get_number() - 1);
         Ok(self.upgraded_geneses[index].get_or_init(|| network.genesis))
-    }
-
-    /// Sets the base block interval, times the `slowdown` option.
-    pub async fn set_block_interval(&self, interval_ms: u64) -> anyhow::Result<()> {
-        let interval = self.options.scale_interval(interval_ms);
-        Ok(self.devnet.base_admin.set_block_interval(Some(interval)).await?)
     }
 
     /// Speeds the clock up in era 2, whose `claim_timeout` is four times as long. No move of a game

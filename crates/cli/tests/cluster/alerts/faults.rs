@@ -227,7 +227,17 @@ impl Cluster {
         self.expect_alert("FeeReserve", WATCHER, select_timeout).await?;
         let request = self.network.sign_request(6, 5_000).await?;
         self.network.post_forced_exit(&request).await?;
-        self.mine_blocks(inclusion_timeout).await?;
+        let deadline = self.get_tip().await? + inclusion_timeout;
+        if self.get_devnet().config.era_2.is_some() {
+            // The watcher has no coins for its seal.
+            let margin_blocks = self.parameters.get_seal_margin();
+            self.mine_blocks(inclusion_timeout - margin_blocks).await?;
+            self.begin_fault().await?;
+            self.mine_blocks(3 * confirmations).await?;
+            self.expect_alert("SealAwaited", WATCHER, margin_blocks).await?;
+            self.get_devnet().seal_next_block().await?;
+        }
+        self.mine_blocks(deadline - self.get_tip().await?).await?;
         self.begin_fault().await?;
         self.mine_blocks(3 * confirmations).await?;
         // An exit is promised within two days of its post.

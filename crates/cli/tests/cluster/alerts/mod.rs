@@ -68,7 +68,7 @@ async fn cause_each_fault(era_2: Option<EraParameters>) -> Result<()> {
     cluster.force_unaffordable_exit().await?;
 
     let mut expected: BTreeSet<_> = list_rules().map(|rule| rule.name).collect();
-    expected.retain(|name| era_2.is_some() || *name != "ReleasesBlocked");
+    expected.retain(|name| era_2.is_some() || !["ReleasesBlocked", "SealAwaited"].contains(name));
     expected.remove("InvalidCertifiedBlock");
     // It reads days of samples, which only deploy/alerts.test.yml has.
     expected.remove("DiskFilling");

@@ -1,0 +1,117 @@
+//! The watcher's rules for custody, prefixes and the seal, on the real schedule with the default
+//! parameters. The side chain is a list of certified headers, and a block holds any number of posts.
+
+mod watcher;
+mod world;
+
+use rand::RngExt;
+use tovana_protocol::BaseHeight;
+use tovana_simulation::{Coverage, Random, expect_failure, run_schedules};
+
+use self::watcher::{Omission, Watcher};
+use self::world::{Attack, World};
+
+const MAX_HEIGHT: u32 = 30_000;
+/// The seal that follows a void or an absence at the last moment takes this long to confirm.
+const SEAL_DELAY_BLOCKS: u32 = 7;
+
+/// Every node crashes with receipts that no checkpoint has. The watcher returns, and may crash again.
+fn run_total_outage(mut random: Random, coverage: &Coverage, omission: Option<Omission>) {
+    let mut world = World::new(random.random_bool(0.5).then_some(Attack::WithholdLast));
+    let (mut watcher, timeout) = (Watcher::new(omission), world.parameters.inclusion_timeout);
+    let crash_height = random.random_range(timeout..timeout + 200);
+    let exit_height = BaseHeight(crash_height + random.random_range(0..timeout));
+    let first_return = crash_height + random.random_range(1..2 * timeout);
+    let second_crash = first_return + random.random_range(0..2 * timeout);
+    let last_return = second_crash + random.random_range(0..timeout) * random.random_range(0..2);
+    // The operators hold a last block that the watcher lacks, and return within a day of it or never.
+    let operator_return =
+        random.random_bool(0.5).then(|| first_return + random.random_range(0..1_400));
+    let has_lapsed = first_return > crash_height + world.parameters.cosigner_lease;
+
+    while world.is_exit_waiting(exit_height) {
+        let height = world.get_height().0;
+        assert!(height < MAX_HEIGHT, "the exit of height {exit_height} never executes");
+        if height <= crash_height && (height.is_multiple_of(50) || height + 2 > crash_height) {
+            world.certify_block(None);
+        }
+        let is_down = (crash_height..first_return).contains(&height)
+            || (second_crash..last_return).contains(&height);
+        let held_count = world.log.len() - usize::from(height >= crash_height);
+        watcher.run_block(&mut world, (!is_down).then_some(held_count), height < crash_height);
+        if operator_return.is_some_and(|first| height >= first) {
+            world.run_operators();
+        }
+        world.mine_block(height + 1 == exit_height.0, height >= crash_height);
+    }
+    let settled_count = world.count_settled_segments();
+    assert!(settled_count >= watcher.custody_count, "forced progress overtakes the custody");
+    if has_lapsed && operator_return.is_some() {
+        assert!(settled_count >= world.count_segments(), "forced progress overtakes a receipt");
+        coverage.record_case("operators return");
+    }
+    coverage.record_case_if(world.has_prefix_post, "prefix");
+    coverage.record_case_if(world.get_height() > exit_height.add_blocks(timeout), "late seal");
+}
+
+/// The quorum censors an exit and keeps certifying blocks. The watcher is away once.
+fn run_faulty_quorum(mut random: Random, coverage: &Coverage, omission: Option<Omission>) {
+    let attacks = [Attack::Withhold, Attack::Withhold, Attack::Fork, Attack::Overstate];
+    let attack = attacks[random.random_range(0..attacks.len())];
+    let (mut world, mut watcher) = (World::new(Some(attack)), Watcher::new(omission));
+    let (timeout, absence_blocks) =
+        (world.parameters.inclusion_timeout, world.parameters.challenge_window);
+    // No seal of the idle deadline precedes the exit.
+    let exit_height = BaseHeight(random.random_range(100..timeout));
+    let departure = exit_height.0 + random.random_range(0..timeout);
+    let absence = departure..departure + absence_blocks;
+    // The attack costs the most if it starts at the watcher's return.
+    let attack_height =
+        if random.random() { absence.end } else { exit_height.0 + random.random_range(0..timeout) };
+    let has_faulty_watcher = random.random_ratio(1, 4);
+
+    while world.is_exit_waiting(exit_height) {
+        let height = world.get_height().0;
+        assert!(
+            height < exit_height.0 + timeout + SEAL_DELAY_BLOCKS,
+            "the exit of height {exit_height} is late after {attack:?}"
+        );
+        if height.is_multiple_of(97) || height + 1 == departure {
+            world.certify_block(Some(BaseHeight(exit_height.0 - 1)));
+        }
+        let held_count = (!absence.contains(&height)).then_some(world.log.len());
+        watcher.run_block(&mut world, held_count, true);
+        if has_faulty_watcher && height == exit_height.0 {
+            world.post_seal(exit_height);
+        }
+        world.mine_block(height + 1 == exit_height.0, height >= attack_height);
+    }
+    let has_settled = world.count_settled_segments() >= watcher.custody_count;
+    assert!(has_settled || attack != Attack::Withhold, "forced progress overtakes the custody");
+    coverage.record_case_if(!has_settled && !has_faulty_watcher, "proof of a fault");
+    coverage.record_case_if(world.has_prefix_post, "prefix");
+}
+
+#[test]
+fn no_outage_reorders_a_receipt() {
+    let cases = ["operators return", "prefix", "late seal"];
+    run_schedules(24..=48, &cases, |random, coverage| run_total_outage(random, coverage, None));
+}
+
+#[test]
+fn no_quorum_delays_an_exit() {
+    let cases = ["proof of a fault", "prefix"];
+    run_schedules(48..=96, &cases, |random, coverage| run_faulty_quorum(random, coverage, None));
+}
+
+#[test]
+fn each_rule_of_the_watcher_is_needed() {
+    for omission in [Omission::CustodyWait, Omission::Uptime, Omission::Prefix] {
+        println!("omitting {omission:?}");
+        expect_failure(200, |random, coverage| run_total_outage(random, coverage, Some(omission)));
+    }
+    for omission in [Omission::CustodyLimits, Omission::FaultProof] {
+        println!("omitting {omission:?}");
+        expect_failure(200, |random, coverage| run_faulty_quorum(random, coverage, Some(omission)));
+    }
+}
