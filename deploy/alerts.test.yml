@@ -94,6 +94,7 @@ tests:
       - { series: 'tovana_unaffordable_withdrawals', values: 1x30 }
       - { series: 'tovana_node_ready', values: 0x30 }
       - { series: 'tovana_unavailable_signers', values: 1x30 }
+      - { series: 'tovana_seal_remaining_blocks', values: 15-1x30 }
       - { series: 'tovana_side_rollbacks_total', values: 0 1x29 }
       - { series: 'tovana_service_restarts_total{service="a"}', values: 0+1x30 }
       - { series: 'tovana_replica_service_restarts_total{service="b"}', values: 0+1x30 }
@@ -103,6 +104,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="TovanaSettlementLag",severity="page"}', value: 1 }
           - { labels: '{alertname="TovanaLease",severity="page"}', value: 1 }
+          - { labels: '{alertname="TovanaSealAwaited",severity="page"}', value: 1 }
           - { labels: '{alertname="TovanaChannelCoverage",severity="page"}', value: 1 }
           - { labels: '{alertname="TovanaMissingGraphs",severity="page"}', value: 1 }
           - { labels: '{alertname="TovanaInvalidCertifiedBlock",severity="page"}', value: 1 }

@@ -9,12 +9,12 @@ use tovana_harness::check::Report;
 use tovana_harness::devnet::NodeId;
 use tovana_harness::misbehaviour::forged_checkpoint::{ForgeCheckpoint, ReadSettledLedger};
 use tovana_harness::scenarios::Run;
-use tovana_harness::scenarios::steps::{admit_forged_checkpoint, record_transfers, sign_first_action, stop_mining};
+use tovana_harness::scenarios::steps::{
+    admit_forged_checkpoint, record_transfers, sign_first_action, stop_mining,
+};
 use tovana_harness::wait::wait_for;
 use tovana_ledger::schedule::SEGMENT_WEIGHT;
-use tovana_protocol::{
-    Action, Amount, BaseHeight, Receipt, Segment, encode,
-};
+use tovana_protocol::{Action, Amount, BaseHeight, Receipt, Segment, encode};
 
 use crate::payout_network::{AMOUNT, Request, STRANGER};
 use crate::support::Fixture;
@@ -128,7 +128,8 @@ async fn understate_the_bytes_of_a_credit(run: &Run) -> Result<()> {
         (run.devnet.config.get_accounts(), 0, None);
     for (sender, recipient) in [(2, 0), (3, 1)] {
         let recipient = accounts.derive_account_key(recipient).get_address();
-        let operation = sign_first_action(run, sender, Action::Transfer { recipient, amount: AMOUNT });
+        let operation =
+            sign_first_action(run, sender, Action::Transfer { recipient, amount: AMOUNT });
         let receipt = run.client.submit(&operation).await?;
         let byte_count = Segment::Operations(vec![encode(&operation)]).count_bytes() as u64;
         missing_byte_count += SEGMENT_WEIGHT + byte_count;

@@ -240,7 +240,8 @@ async fn a_quorum_that_returns_does_not_hide_the_order_of_forced_progress() -> R
     execute_transfer(&devnet).await?;
     let (members, parameters) = (devnet.config.list_members(), &devnet.network.genesis.parameters);
     devnet.kill_nodes(&members);
-    devnet.broadcast_tag(&Tag::Operations(vec![encode(&sign_transfer(&devnet, BASE_PAYEE))]))
+    devnet
+        .broadcast_tag(&Tag::Operations(vec![encode(&sign_transfer(&devnet, BASE_PAYEE))]))
         .await?;
     devnet.seal_next_block().await?;
     let tip = devnet.base_admin.mine_blocks(parameters.inclusion_timeout + 20).await?;

@@ -118,10 +118,7 @@ async fn key_of_an_exit_is_read_while_no_operator_is_left() {
         resumed.first.kill_at_event(&["resume", "--timeout=120s"], "posted"),
         exited.first.kill_at_event(&exit, "posted")
     );
-    devnet
-        .mine_without_absence(devnet.network.genesis.parameters.inclusion_timeout)
-        .await
-        .unwrap();
+    devnet.mine_without_absence(devnet.network.genesis.parameters.inclusion_timeout).await.unwrap();
     exited.first.run_wallet(&exit).await;
     let file = exited.write_rows("destination", &[(0, 5_000)]);
     let arguments = ["withdraw", &file, "--name=a", "--timeout=120s"];

@@ -11,8 +11,8 @@ use tovana_protocol::{Address, Amount, BaseHeight};
 
 use crate::Guard;
 
-/// Settlement imports every block within this many `inclusion_timeout`s. A node that replays from
-/// genesis therefore searches no further back.
+/// While a watcher is up to seal, settlement imports every block within this many
+/// `inclusion_timeout`s. A node that replays from genesis therefore searches no further back.
 const MAX_AGE_FACTOR: u32 = 4;
 /// Above the tag of a Payout. It saves decoding posted data.
 const MAX_TAG_BYTES: usize = 128;

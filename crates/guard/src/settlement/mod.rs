@@ -25,7 +25,7 @@ pub mod sealing;
 pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};
 pub use handle::{GenesisLoader, SettledView, SettlementHandle};
-pub use posting::post_prefix_data;
+pub use posting::{is_solo_postable, post_prefix_data};
 
 use crate::{Guard, Service};
 

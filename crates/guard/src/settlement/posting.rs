@@ -21,6 +21,7 @@ use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYTES};
 use tovana_protocol::base::{PostedSegments, PrefixSegments, Tag};
 use tovana_protocol::{Amount, BaseHeight, Digest, Parameters};
+use tovana_state::ReadStore;
 use tovana_transport::run_blocking;
 
 use super::SettledView;
@@ -64,6 +65,10 @@ fn list_demanded(view: &SettledView) -> impl Iterator<Item = CheckpointRecord> {
 }
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
+    tokio::try_join!(post_stripes(guard.clone()), post_urgent_data(guard)).map(drop)
+}
+
+async fn post_stripes(guard: Guard) -> anyhow::Result<()> {
     let mut rounds = HashMap::<u64, u32>::new();
     loop {
         guard.settlement.wait_for_view(|view| list_demanded(view).next().is_some()).await;
@@ -98,9 +103,67 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
+/// Lists the demanded checkpoints that have half of `max_availability_delay` left at most, within
+/// the data that one node can post in that time.
+fn list_urgent(view: &SettledView, parameters: &Parameters) -> Vec<CheckpointRecord> {
+    let is_urgent = |checkpoint: &CheckpointRecord| {
+        checkpoint.get_posting_deadline(parameters).count_blocks_since(view.height)
+            <= parameters.max_availability_delay / 2
+            && is_solo_postable(&view.records, parameters, checkpoint)
+    };
+    list_demanded(view).take_while(is_urgent).collect()
+}
+
+/// Whether one node can post `checkpoint` and its pending predecessors in time, with no help.
+pub fn is_solo_postable(
+    records: &impl ReadStore,
+    parameters: &Parameters,
+    checkpoint: &CheckpointRecord,
+) -> bool {
+    let settled_weight = schedule::get_settled_position(records).weight;
+    checkpoint.weight.saturating_sub(settled_weight) <= parameters.get_max_solo_posted_bytes()
+}
+
+/// Posts what a watcher's custody and an operator's Payouts depend on, whoever is on duty. A quorum
+/// can make each round of [`post_stripes`] last until the deadline, by adding data after those checkpoints.
+async fn post_urgent_data(guard: Guard) -> anyhow::Result<()> {
+    let parameters = &guard.genesis.parameters;
+    loop {
+        guard.settlement.wait_for_view(|view| !list_urgent(view, parameters).is_empty()).await;
+        let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
+        // Operators escalate their bids, so they must not outbid each other.
+        let quota = Quota::new(match guard.kind {
+            NodeKind::Operator => view.ledger.get_committee().get_operators().len(),
+            NodeKind::Watcher => 1,
+        });
+        let (urgent, mut checkpoints) = (list_urgent(&view, parameters), Vec::new());
+        drop(view);
+        for checkpoint in urgent {
+            if guard.settlement.data.is_stored(&checkpoint) && !is_fork(&guard, &checkpoint).await {
+                checkpoints.push(checkpoint);
+            }
+        }
+        let (sender, receiver) = mpsc::channel(1);
+        let produce = run_blocking(&guard, move |guard| {
+            checkpoints.iter().try_for_each(|checkpoint| {
+                let first_index = rand::random_range(checkpoint.get_segment_range());
+                let indexes = list_unposted(guard, checkpoint, first_index);
+                let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
+                send_posts(guard, checkpoint, indexes, Tag::PostedSegments, deadline, &sender)
+            })
+        });
+        tokio::try_join!(produce, confirm_posts(&guard, receiver, quota))?;
+        guard.settlement.wait_for_height(guard.base.get_tip_height()).await;
+    }
+}
+
 /// Posts, with no help from others, the data of a prefix that checkpoint `index` has. Returns once
 /// settlement has all of it, or no longer needs it.
-pub async fn post_prefix_data(guard: &Guard, index: u64, header_digest: Digest) -> anyhow::Result<()> {
+pub async fn post_prefix_data(
+    guard: &Guard,
+    index: u64,
+    header_digest: Digest,
+) -> anyhow::Result<()> {
     loop {
         let view = guard.settlement.get_view();
         let Some(demanded) = list_demanded(&view).find(|it| it.index == index) else {
@@ -118,7 +181,12 @@ pub async fn post_prefix_data(guard: &Guard, index: u64, header_digest: Digest) 
             let produce = run_blocking(guard, move |guard| {
                 let is_missing = |segment_index: &u64| {
                     let records = &guard.settlement.get_view().records;
-                    !schedule::is_prefix_segment_posted(records, index, &header_digest, *segment_index)
+                    !schedule::is_prefix_segment_posted(
+                        records,
+                        index,
+                        &header_digest,
+                        *segment_index,
+                    )
                 };
                 let build_tag = |post| Tag::PrefixSegments(PrefixSegments { header_digest, post });
                 let indexes = prefix.get_segment_range().filter(is_missing);
@@ -176,26 +244,25 @@ fn build_posts(
     let (range, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
     let stripe_length = (range.end - range.start).div_ceil(weight.div_ceil(STRIPE_BYTES));
     let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
-    // A node that has just returned has no time left to wait for its turn.
-    let is_urgent = deadline.count_blocks_since(guard.base.get_tip_height())
-        <= guard.genesis.parameters.max_availability_delay / 2;
 
     // Nodes outside the committee all have every stripe, so each starts at another segment.
     let first_index = if duty.has_rank() { range.start } else { rand::random_range(range.clone()) };
-    let indexes = (first_index..range.end)
-        .chain(range.start..first_index)
-        .filter(|index| {
-            (is_urgent && !duty.has_rank())
-                || is_on_stripe(duty, checkpoint.index, (index - range.start) / stripe_length, round)
-        })
-        .filter(|index| {
-            !schedule::is_segment_posted(
-                &guard.settlement.get_view().records,
-                checkpoint.index,
-                *index,
-            )
-        });
+    let indexes = list_unposted(guard, checkpoint, first_index).filter(|index| {
+        is_on_stripe(duty, checkpoint.index, (index - range.start) / stripe_length, round)
+    });
     send_posts(guard, checkpoint, indexes, Tag::PostedSegments, deadline, sender)
+}
+
+/// Starts at `first_index`, and wraps around. Each segment is checked when the iterator reaches it.
+fn list_unposted(
+    guard: &Guard,
+    checkpoint: &CheckpointRecord,
+    first_index: u64,
+) -> impl Iterator<Item = u64> {
+    let range = checkpoint.get_segment_range();
+    (first_index..range.end).chain(range.start..first_index).filter(|index| {
+        !schedule::is_segment_posted(&guard.settlement.get_view().records, checkpoint.index, *index)
+    })
 }
 
 /// Packs the segments of `checkpoint` at `indexes` into posts, until `deadline`.

@@ -7,7 +7,7 @@ use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
 use tovana_protocol::Parameters;
 use tovana_state::ReadStore;
 
-use super::{Duty, get_round_blocks};
+use super::{Duty, get_round_blocks, is_solo_postable};
 
 /// What a node knows besides the schedule.
 #[derive(Clone, Copy)]
@@ -37,8 +37,7 @@ impl PrefixPlanner {
         }
         let (posted_count, max_count) =
             (count_posted_segments(records, checkpoint), checkpoint.segment_count - 1);
-        let unsettled_bytes = checkpoint.weight - schedule::get_settled_position(records).weight;
-        let is_postable = is_stored && unsettled_bytes <= parameters.get_max_solo_posted_bytes();
+        let is_postable = is_stored && is_solo_postable(records, parameters, checkpoint);
         if !is_postable && (posted_count + 1..=max_count).contains(&self.custody_count) {
             return Some(self.custody_count);
         }

@@ -183,3 +183,55 @@ impl Sealer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::schedule::BlockContext;
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::Era;
+    use tovana_protocol::base::{Tag, Transaction};
+    use tovana_state::Tree;
+
+    use super::*;
+
+    /// Runs a node that is up from genesis, and returns the height at which it seals and the height
+    /// that it seals. An operation is posted at `posted_height`.
+    fn find_first_seal(actor: Actor, posted_height: u32, report: CustodyReport) -> (u32, u32) {
+        let genesis = TestNetwork::start(Era::NEWEST).genesis;
+        let (parameters, network_id) = (&genesis.parameters, &genesis.compute_network_id());
+        let mut records = Tree::default();
+        schedule::initialize(&mut records, &genesis);
+        let mut sealer = Sealer::new(actor.get_address(), None, BaseHeight(0));
+        for height in (1..50_000).map(BaseHeight) {
+            schedule::begin_block(&mut records, parameters, height);
+            if height.0 == posted_height {
+                let block = BlockContext { network_id, parameters, height, ledger_committee: None };
+                let (transaction, tag) =
+                    (Transaction::new(vec![], vec![]), Tag::Operations(vec![]));
+                schedule::observe_tag(&mut records, &block, &transaction, &tag, |_, _, _| true)
+                    .unwrap();
+            }
+            sealer.process_tip(parameters, height);
+            if sealer.process_schedule(&records, parameters)
+                && let Ok(Some(sealed)) = sealer.process_report(&records, parameters, report)
+            {
+                return (height.0, sealed.0);
+            }
+        }
+        panic!("{actor:?} never seals");
+    }
+
+    #[test]
+    fn watcher_seals_540_blocks_before_a_deadline_and_an_operator_after_30_days() {
+        let (watcher, report) = (Actor::Watcher(0), CustodyReport::Settled);
+        assert_eq!(find_first_seal(watcher, 1_000, report), (3_100, 1_000));
+        assert_eq!(find_first_seal(Actor::Operator(0), 1_000, report), (44_200, 1_000));
+        let idle_deadline = 4 * Parameters::default().inclusion_timeout;
+        assert_eq!(find_first_seal(watcher, 0, report).0, idle_deadline - 540);
+    }
+
+    #[test]
+    fn replica_that_never_answers_delays_no_exit() {
+        assert_eq!(find_first_seal(Actor::Watcher(0), 1_000, CustodyReport::Unavailable).0, 3_100);
+    }
+}

@@ -46,7 +46,8 @@ impl Devnet {
     pub async fn mine_without_absence(&self, block_count: u32) -> anyhow::Result<()> {
         let step_blocks = self.network.genesis.parameters.lease_renewal_interval;
         for mined_count in (0..block_count).step_by(step_blocks as usize) {
-            let tip = self.base_admin.mine_blocks(step_blocks.min(block_count - mined_count)).await?;
+            let tip =
+                self.base_admin.mine_blocks(step_blocks.min(block_count - mined_count)).await?;
             for node in self.list_running_nodes().into_iter().filter(|node| *node != NodeId::Base) {
                 let admin = self.connect_admin(node);
                 let has_tip = async || Ok(admin.get_node_status().await?.base_tip_height.0 >= tip);

@@ -13,7 +13,9 @@ impl Devnet {
         let txid = self.base_admin.request_coins(vec![output]).await?;
         let coin = Coin { outpoint: bitcoin::OutPoint::new(txid, 0), amount, height: None };
         let outputs = vec![tag.to_output().to_bitcoin()];
-        self.base.broadcast(&fund_transaction(&key, &[coin], outputs, amount / 2)?.transaction).await?;
+        self.base
+            .broadcast(&fund_transaction(&key, &[coin], outputs, amount / 2)?.transaction)
+            .await?;
         Ok(())
     }
 
@@ -21,8 +23,10 @@ impl Devnet {
     /// operations up to that block are then forced after `inclusion_timeout`, whatever has settled.
     pub async fn seal_next_block(&self) -> anyhow::Result<()> {
         self.base_admin.mine_blocks(1).await?;
-        let (network_id, keys) =
-            (self.network.genesis.compute_network_id(), self.config.derive_keys(NodeId::Watcher(0)));
+        let (network_id, keys) = (
+            self.network.genesis.compute_network_id(),
+            self.config.derive_keys(NodeId::Watcher(0)),
+        );
         let seal = Seal::sign(&network_id, &keys.identity, self.base.get_tip_height().await?);
         self.broadcast_tag(&Tag::Seal(seal)).await
     }

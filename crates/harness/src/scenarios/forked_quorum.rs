@@ -10,12 +10,12 @@
 use anyhow::{Context as _, ensure};
 use tovana_ledger::Rules;
 use tovana_ledger::schedule::SEGMENT_WEIGHT;
-use tovana_protocol::{Action, Address, Amount, BaseHeight, Operation, Segment, Withdrawal, encode};
+use tovana_protocol::{
+    Action, Address, Amount, BaseHeight, Operation, Segment, Withdrawal, encode,
+};
 
 use super::checkpoint_tracker::{CheckpointState, CheckpointTracker, TrackedCheckpoint};
-use super::forced_exit::{
-    EXIT_LIMIT_BLOCKS, fetch_totals, list_withdrawals, withdraw_all,
-};
+use super::forced_exit::{EXIT_LIMIT_BLOCKS, fetch_totals, list_withdrawals, withdraw_all};
 use super::steps::{
     STEP_TIMEOUT, admit_forged_checkpoint, is_paid, prepare_withdrawal, record_transfers,
     sign_first_action, start_load, stop_mining,
@@ -56,7 +56,8 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     // Enough for its stake and its fees, and too little to front.
     let fees = config.parameters.challenge_reward;
     config.capital.insert(FORGER, config.parameters.operator_stake.saturating_add(fees));
-    let mut report = Run::execute(options, config, async |run| run_attacks(run, group_size).await).await?;
+    let mut report =
+        Run::execute(options, config, async |run| run_attacks(run, group_size).await).await?;
 
     let count = 2 * group_size as usize;
     report.require(report.operator_loss_total == Some(0), "an honest operator lost a Payout");
@@ -93,7 +94,8 @@ async fn run_attacks(run: &Run, group_size: u64) -> anyhow::Result<()> {
 
     fork.segments.push(FILLER);
     fork.is_withheld = true;
-    let (users, exits) = (users.with_forced_exits()?, list_withdrawals(run, first_exit..next_account));
+    let (users, exits) =
+        (users.with_forced_exits()?, list_withdrawals(run, first_exit..next_account));
     run.set_block_interval(WAITING_BLOCK_INTERVAL_MS).await?;
     tokio::select! {
         result = withdraw_all(run, &users, &exits) => drop(result?),
@@ -134,9 +136,7 @@ impl Attack<'_> {
     async fn wait_for_void(&mut self, segment_count: u64) -> anyhow::Result<u64> {
         let (run, tracker, mut admitted_count) = (self.run, &mut self.tracker, 0);
         tracker.follow_chain(&*run.read_final_chain().await?);
-        let is_forged = |it: &&TrackedCheckpoint| {
-            it.record.segment_count == segment_count
-        };
+        let is_forged = |it: &&TrackedCheckpoint| it.record.segment_count == segment_count;
         let forged = tracker.checkpoints.values().rfind(is_forged);
         let index = forged.context("the forged checkpoint is not admitted")?.record.index;
         let timeout_blocks = run.get_parameters().inclusion_timeout;
@@ -173,7 +173,8 @@ impl Attack<'_> {
         let (run, sender, accomplice) = (self.run, self.take_account(), self.take_account());
         let balance = run.devnet.config.starting_balance.0;
         let amount = Amount(balance / 2);
-        let recipient = run.devnet.config.get_accounts().derive_account_key(accomplice).get_address();
+        let recipient =
+            run.devnet.config.get_accounts().derive_account_key(accomplice).get_address();
         let credit = sign_first_action(run, sender, Action::Transfer { recipient, amount });
         stop_mining(run, FORGER).await?;
         // The first segment of a checkpoint always executes.

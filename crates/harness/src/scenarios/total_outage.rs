@@ -60,7 +60,8 @@ struct Exits {
 
 impl Exit {
     fn sign_operation(&self, run: &Run) -> Operation {
-        let (identity, kind) = (self.identity, PaymentKind::Withdraw(self.withdrawal.clone().into()));
+        let (identity, kind) =
+            (self.identity, PaymentKind::Withdraw(self.withdrawal.clone().into()));
         let payment = Payment { identity, reference: String::new(), kind };
         sign_first_action(run, self.account, Action::Pay(payment.into()))
     }
@@ -189,7 +190,8 @@ async fn restart_nodes(run: &Run, account: u64) -> anyhow::Result<u32> {
     run.devnet.restart_nodes(&run.devnet.config.list_members())?;
     run.set_block_interval(RETURN_BLOCK_INTERVAL_MS).await?;
     let recipient = run.devnet.config.get_accounts().derive_account_key(account).get_address();
-    let transfer = sign_first_action(run, account, Action::Transfer { recipient, amount: Amount(1) });
+    let transfer =
+        sign_first_action(run, account, Action::Transfer { recipient, amount: Amount(1) });
     let submit_transfer = async || Ok(Some(run.client.submit(&transfer).await?));
     wait_for("receipts resume", 4 * STEP_TIMEOUT, submit_transfer).await?;
     Ok(run.base.get_tip_height().await?.count_blocks_since(return_height))

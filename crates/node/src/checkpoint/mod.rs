@@ -20,8 +20,8 @@ use tovana_protocol::{Address, Amount, BaseHeight};
 use tovana_state::Store;
 use tovana_transport::run_blocking;
 
-pub(crate) use self::duty::Backlog;
 use self::draft::CheckpointLimit;
+pub(crate) use self::duty::Backlog;
 use self::duty::CheckpointDuty;
 use crate::link::messages::{GetBacklog, ProveCheckpoint, ReplicaStatus};
 use crate::{Context, NodeKind, Service};
@@ -96,7 +96,8 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
                     .with_deadline(tip.add_blocks(parameters.availability_window / 8))
                     .with_min_fee(min_fee.to_bitcoin())
             };
-            let limit = backlog.map_or(CheckpointLimit::Head, |it| select_limit(&context, &it, tip));
+            let limit =
+                backlog.map_or(CheckpointLimit::Head, |it| select_limit(&context, &it, tip));
             regular.post_checkpoint(&context, &start, limit, build_post).await?;
         }
         // A withdrawal that arrives before the next block can still have its checkpoint in it.

@@ -48,6 +48,9 @@ pub(super) fn list_tasks(
     view: &SettledView,
     custody_count: u64,
 ) -> Vec<PrefixTask> {
+    if !view.ledger.get_config().rules.requires_seals() {
+        return Vec::new();
+    }
     let planner = PrefixPlanner {
         duty: Duty::new(&view.ledger.get_committee(), &context.keys.get_address()),
         custody_count,

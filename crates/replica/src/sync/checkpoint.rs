@@ -63,7 +63,11 @@ impl Replica {
     }
 
     /// Whether the followed log is at least as long as the log `log_root`, and has another prefix.
-    pub fn conflicts_with_log(&self, log_root: Digest, segment_count: u64) -> Result<bool, StoreError> {
+    pub fn conflicts_with_log(
+        &self,
+        log_root: Digest,
+        segment_count: u64,
+    ) -> Result<bool, StoreError> {
         Ok(segment_count <= self.count_stored_segments()
             && self.chain.log.compute_root(segment_count)? != log_root)
     }

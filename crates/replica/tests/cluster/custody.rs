@@ -14,6 +14,7 @@ use tovana_api::{
 };
 use tovana_client::{Client, ClientError};
 use tovana_ledger::testkit::Actor;
+use tovana_protocol::base::Tag;
 use tovana_protocol::{
     Address, BaseHeight, Digest, Header, Parameters, Receipt, Signature, decode, encode,
 };
@@ -21,6 +22,7 @@ use tovana_replica::Peer;
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::damage::assert_unavailable;
+use crate::resumption::broadcast_tag;
 
 const WATCHER: usize = 4;
 const STATEMENTS_PATH: &str = "/v1/sync/custody";
@@ -266,6 +268,45 @@ async fn a_node_signs_no_head_that_is_far_behind_the_base_ledger() {
     assert_eq!(read_signed_count(&cluster, 1).await, None);
     // What a node signed in time stays valid, and it has stored that.
     assert!(read_signed_count(&cluster, 0).await >= Some(header.segment_count));
+}
+
+/// Mines `block_count` final blocks, and executes a transfer after
+/// their import. Returns whether the watcher signs its block.
+async fn is_next_block_signed(cluster: &Cluster, block_count: u32) -> bool {
+    let depth = Parameters::default().get_finality_depth();
+    let tip = cluster.base.get_admin().mine_blocks(block_count + depth).await.unwrap();
+    let (operator, watcher) = (cluster.get_replica(0), cluster.get_replica(1));
+    wait_for(operator.wait_for_view(|view| view.header.base_height.0 + depth >= tip)).await;
+    let header = cluster.execute_transfers(0, 1).await.remove(0).certified_header.header;
+    wait_for(watcher.wait_for_view(|view| view.header.height >= header.height)).await;
+    // Each call keeps a subscription open for seconds.
+    wait_for(async { while read_signed_count(cluster, 0).await < Some(header.segment_count) {} })
+        .await;
+    read_signed_count(cluster, 1).await;
+    watcher
+        .get_custody_statement()
+        .unwrap()
+        .is_some_and(|it| it.segment_count >= header.segment_count)
+}
+
+/// Its seal would wait for that log, and exits for its seal.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_leaves_a_log_that_it_might_not_settle_in_time_to_the_operators() {
+    for has_unknown_checkpoint in [false, true] {
+        let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+        cluster.start_all().await;
+        let (tag, block_count) = match has_unknown_checkpoint {
+            true => (Tag::Checkpoint(cluster.ledger.quorum.sign_checkpoint(0).into()), 1),
+            false => (Tag::Operations(Vec::new()), 902),
+        };
+        let header = cluster.execute_transfers(0, 1).await.remove(0).certified_header.header;
+        wait_for(async {
+            while read_signed_count(&cluster, 1).await < Some(header.segment_count) {}
+        })
+        .await;
+        broadcast_tag(&cluster, &tag).await;
+        assert!(!is_next_block_signed(&cluster, block_count).await, "it signs after {tag:?}");
+    }
 }
 
 /// An exit reads the account's last action from the watchers, of which one may withhold its signature.

@@ -233,11 +233,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
     /// Whether an `attempt` without a key can execute only with its own nonce.
     async fn has_expired(&self, attempt: &Attempt) -> Result<bool, Error> {
-        let expiry = attempt
-            .withdrawal
-            .connector_deadline
-            .add_blocks(self.get_parameters().inclusion_timeout);
-        Ok(!self.has_identities() || self.transport.read_base_tip().await? >= expiry)
+        let deadline = attempt.withdrawal.connector_deadline;
+        let expiry = deadline.add_blocks(self.get_parameters().inclusion_timeout);
+        // A post from before the deadline waits for its import as long as no watcher seals.
+        Ok(!self.has_identities()
+            || (self.transport.read_base_tip().await? >= expiry
+                && self.transport.read_imported_height().await? >= deadline))
     }
 
     async fn revoke_nonce(&self, attempt: &Attempt) -> Result<String, Error> {

@@ -78,7 +78,8 @@ impl Downloader {
         while result.is_ok()
             && let Some(start) = self.data.find_missing(log, range.clone())
         {
-            let is_too_large = self.data.index.read().count_bytes(log, range.start) > max_byte_count;
+            let is_too_large =
+                self.data.index.read().count_bytes(log, range.start) > max_byte_count;
             result = match is_too_large {
                 true => Err(DownloadError::TooLarge { log_root: log.root, max_byte_count }),
                 false => self.store_page(log, start..range.end).await,

@@ -107,7 +107,8 @@ impl Watcher {
             .any(|it| it.segment_count <= held_count && !world.is_in_log(it, held_count))
             || world.fork_root == Some(settled.compute_root());
         let is_refused = || {
-            let checkpoint = world.get_quorum(held_count).sign_checkpoint(admitted.get_leaf_count());
+            let checkpoint =
+                world.get_quorum(held_count).sign_checkpoint(admitted.get_leaf_count());
             let tag = Tag::Checkpoint(checkpoint.into());
             !world.observe_tag(&mut state.clone(), world.get_height().next(), &tag)
         };

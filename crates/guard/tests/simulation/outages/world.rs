@@ -122,7 +122,8 @@ impl World {
             let checkpoint = self.get_quorum(held_count).sign_checkpoint(start);
             self.mempool.push(Tag::Checkpoint(checkpoint.into()));
         }
-        for checkpoint in Vec::from_iter(schedule::list_pending_checkpoints(self.get_final_state())) {
+        for checkpoint in Vec::from_iter(schedule::list_pending_checkpoints(self.get_final_state()))
+        {
             if matches!(checkpoint.availability, Availability::Demanded { .. })
                 && self.is_in_log(&checkpoint, held_count)
             {
@@ -148,7 +149,8 @@ impl World {
         let (mut state, height) = (self.get_tip_state().clone(), self.get_height().next());
         schedule::begin_block(&mut state, &self.parameters, height);
         let attack = self.attack.filter(|_| is_attacked);
-        let mut tags = Vec::from_iter(attack.and_then(|attack| self.forge_checkpoint(&state, attack)));
+        let mut tags =
+            Vec::from_iter(attack.and_then(|attack| self.forge_checkpoint(&state, attack)));
         if !tags.is_empty() {
             self.mempool.retain(|tag| !matches!(tag, Tag::Checkpoint(_)));
         }
@@ -177,7 +179,9 @@ impl World {
         .clone();
         match attack {
             Attack::WithholdLast => {}
-            Attack::Withhold => (0..WITHHELD_COUNT).for_each(|_| quorum.append_segment(filler.clone())),
+            Attack::Withhold => {
+                (0..WITHHELD_COUNT).for_each(|_| quorum.append_segment(filler.clone()))
+            }
             Attack::Fork => {
                 quorum.append_segment(filler);
                 self.fork_root = Some(quorum.header.log_root);

@@ -16,6 +16,7 @@ mod tests;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use tovana_guard::settlement::is_solo_postable;
 use tovana_guard::side_chain::LogId;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, Progress, SEGMENT_WEIGHT};
 use tovana_protocol::{BaseHeight, Digest, Genesis, Header, Segment};
@@ -31,7 +32,7 @@ pub(crate) struct SettlementSummary {
     ledger_root: Digest,
     /// Those that are pending, oldest first.
     checkpoints: Vec<CheckpointRecord>,
-    /// How many of `checkpoints` meet the third condition, if their demanded data can be posted.
+    /// How many of `checkpoints` meet the third condition, even if this node alone posts their data.
     timely_count: usize,
 }
 
@@ -47,6 +48,7 @@ impl SettlementSummary {
         let is_timely = |checkpoint: &&CheckpointRecord| {
             let is_demanded = matches!(checkpoint.availability, Availability::Demanded { .. });
             has_margin
+                && is_solo_postable(records, &parameters, checkpoint)
                 && !(is_demanded && progress.height >= checkpoint.get_window_end(&parameters))
         };
         Self {
@@ -86,7 +88,7 @@ pub(super) enum Suspension {
     OtherLog(u64),
     #[error("checkpoint {0} declares a false size or base height, or its data cannot be posted")]
     FalseCheckpoint(u64),
-    #[error("forced progress is near, or demanded data is overdue")]
+    #[error("forced progress is near, demanded data is overdue, or one node could not post it all")]
     NotTimely,
 }
 

@@ -98,6 +98,21 @@ fn withdrawal_is_covered_only_by_a_checkpoint_that_has_it() {
 }
 
 #[test]
+fn checkpoint_that_one_node_could_not_post_covers_nothing() {
+    let count_timely = |excess_bytes| {
+        let mut world = World::start(Era::NEWEST);
+        world.checkpoint_withdrawal(|_| {});
+        let limit = world.network.config.parameters.get_max_solo_posted_bytes();
+        world.checkpoint_withdrawal(|quorum| {
+            quorum.header.byte_count += limit + excess_bytes - schedule::weigh_log(&quorum.header);
+        });
+        let TestNetwork { state, genesis, .. } = &world.network;
+        SettlementSummary::from_stores(state, state, genesis).timely_count
+    };
+    assert_eq!([0, 1].map(count_timely), [2, 1]);
+}
+
+#[test]
 fn false_checkpoint_ends_the_coverage_even_if_a_true_one_follows() {
     type Edit = fn(&mut schedule::Quorum);
     let cases: [(Edit, _); 4] = [
