@@ -38,8 +38,9 @@ impl PrefixPlanner {
         let (posted_count, max_count) =
             (count_posted_segments(records, checkpoint), checkpoint.segment_count - 1);
         let is_postable = is_stored && is_solo_postable(records, parameters, checkpoint);
-        if !is_postable && (posted_count + 1..=max_count).contains(&self.custody_count) {
-            return Some(self.custody_count);
+        let custody_count = self.custody_count.min(max_count);
+        if !is_postable && custody_count > posted_count {
+            return Some(custody_count);
         }
         (!is_stored && !self.has_live_quorum && posted_count < max_count).then_some(max_count)
     }

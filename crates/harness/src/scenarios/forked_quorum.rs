@@ -10,9 +10,7 @@
 use anyhow::{Context as _, ensure};
 use tovana_ledger::Rules;
 use tovana_ledger::schedule::SEGMENT_WEIGHT;
-use tovana_protocol::{
-    Action, Address, Amount, BaseHeight, Operation, Segment, Withdrawal, encode,
-};
+use tovana_protocol::{Action, Address, Amount, Operation, Segment, Withdrawal, encode};
 
 use super::checkpoint_tracker::{CheckpointState, CheckpointTracker, TrackedCheckpoint};
 use super::forced_exit::{EXIT_LIMIT_BLOCKS, fetch_totals, list_withdrawals, withdraw_all};
@@ -33,8 +31,6 @@ const STRANGER: Address = Address([9; 32]);
 const WITHDRAWALS_PER_GROUP: usize = 100;
 const LOAD_BLOCK_INTERVAL_MS: u64 = 1_000;
 const WAITING_BLOCK_INTERVAL_MS: u64 = 100;
-/// A repeated import is a no-op.
-const FILLER: Segment = Segment::Import(BaseHeight(0));
 
 struct Attack<'a> {
     run: &'a Run,
@@ -53,9 +49,6 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let mut config = options.build_bridge_config();
     config.has_challenging_operators = false;
     config.misbehaviours.insert(FORGER, "colluding".into());
-    // Enough for its stake and its fees, and too little to front.
-    let fees = config.parameters.challenge_reward;
-    config.capital.insert(FORGER, config.parameters.operator_stake.saturating_add(fees));
     let mut report =
         Run::execute(options, config, async |run| run_attacks(run, group_size).await).await?;
 
@@ -92,7 +85,7 @@ async fn run_attacks(run: &Run, group_size: u64) -> anyhow::Result<()> {
     let overdraft = attack.understate_bytes().await?;
     let (double_spend, mut fork) = attack.fork_log().await?;
 
-    fork.segments.push(FILLER);
+    fork.segments.push(build_filler());
     fork.is_withheld = true;
     let (users, exits) =
         (users.with_forced_exits()?, list_withdrawals(run, first_exit..next_account));
@@ -109,6 +102,11 @@ async fn run_attacks(run: &Run, group_size: u64) -> anyhow::Result<()> {
     ensure!(!is_paid(&chain, &overdraft), "an operator paid under an understated checkpoint");
     ensure!(!is_paid(&chain, &double_spend), "an operator paid a withdrawal that a fork dropped");
     Ok(())
+}
+
+/// A malformed operation is a no-op.
+fn build_filler() -> Segment {
+    Segment::Operations(vec![vec![0]])
 }
 
 impl Attack<'_> {
@@ -155,7 +153,7 @@ impl Attack<'_> {
         stop_mining(run, FORGER).await?;
         let receipted_count = self.record_transfer().await?;
         stop_mining(run, FORGER).await?;
-        let request = ForgeCheckpoint::new(&run.devnet, vec![FILLER], true);
+        let request = ForgeCheckpoint::new(&run.devnet, vec![build_filler()], true);
         let interval_ms = WAITING_BLOCK_INTERVAL_MS;
         let count = admit_forged_checkpoint(run, FORGER, request.clone(), interval_ms).await?;
         let admitted_count = self.wait_for_void(count).await?;
@@ -204,7 +202,7 @@ impl Attack<'_> {
         let transfer =
             sign_first_action(run, accomplice, Action::Transfer { recipient: STRANGER, amount });
         // The longest checkpoint of a block replaces the others.
-        let segments = vec![Segment::Operations(vec![encode(&transfer)]), FILLER];
+        let segments = vec![Segment::Operations(vec![encode(&transfer)]), build_filler()];
         let request = ForgeCheckpoint {
             real_count: Some(index),
             ..ForgeCheckpoint::new(&run.devnet, segments, false)

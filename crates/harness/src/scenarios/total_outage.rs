@@ -23,7 +23,6 @@ use super::steps::{
 };
 use super::{Options, Run};
 use crate::check::{Chain, Report};
-use crate::devnet::NodeId;
 use crate::history::Acknowledgement;
 use crate::wait::{wait_for, wait_until};
 
@@ -146,8 +145,8 @@ async fn prepare_exits(run: &Run, first_user: u64, group_size: u64) -> anyhow::R
     Ok(Exits { acknowledged, repeated: prepare_group(0, KEY).await?, overdrawn, valid })
 }
 
-/// Returns the receipts of the acknowledged withdrawals. The base ledger is down while they and the
-/// conflicting transfers execute, so that it gets no checkpoint of them.
+/// Returns the receipts of the acknowledged withdrawals. The base ledger drops any checkpoint of
+/// them and of the conflicting transfers, as if the outage had come just before its broadcast.
 async fn kill_under_load(
     run: &Run,
     load_accounts: Range<u64>,
@@ -156,7 +155,6 @@ async fn kill_under_load(
     let load = start_load(run, load_accounts).await?;
     run.wait_for_blocks(LOAD_BLOCK_COUNT).await?;
     stop_mining(run, WATCHER).await?;
-    run.devnet.kill_nodes(&[NodeId::Base]);
 
     let amount = Amount(run.devnet.config.starting_balance.0 / 10 * 9);
     let payee = run.options.account_count - 2;
@@ -166,13 +164,8 @@ async fn kill_under_load(
     let submit_exit = async |exit: &Exit| client.submit(&exit.sign_operation(run)).await;
     let receipts = try_join_all(exits.acknowledged.iter().map(submit_exit)).await?;
     run.devnet.kill_nodes(&run.devnet.config.list_members());
-
-    run.devnet.start_node(NodeId::Base)?;
-    let stop_clock = async || run.stop_clock().await.map(|()| true);
-    wait_until("the base ledger has restarted", STEP_TIMEOUT, stop_clock).await?;
-    let has_tip = async || Ok(Some(run.base.get_tip_height().await?));
-    wait_for("the base ledger answers", STEP_TIMEOUT, has_tip).await?;
     load.stop().await?;
+    run.devnet.base_admin.drop_transactions(None).await?;
     Ok(receipts)
 }
 

@@ -5,8 +5,8 @@ use tovana_guard::settlement::prefix::{PrefixPlanner, count_posted_segments};
 use tovana_guard::settlement::{Duty, SettledView, post_prefix_data};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
-use tovana_protocol::Digest;
 use tovana_protocol::base::{Prefix, Tag};
+use tovana_protocol::{Digest, Era};
 
 use super::draft::CheckpointLimit;
 use super::{admit_checkpoint, fetch_checkpoint};
@@ -48,7 +48,8 @@ pub(super) fn list_tasks(
     view: &SettledView,
     custody_count: u64,
 ) -> Vec<PrefixTask> {
-    if !view.ledger.get_config().rules.requires_seals() {
+    let config = schedule::get_config(&view.records, &view.ledger);
+    if schedule::get_active_era(&view.records, &config, view.height) < Era::Three {
         return Vec::new();
     }
     let planner = PrefixPlanner {

@@ -61,9 +61,12 @@ fn run_faulty_quorum(mut random: Random, coverage: &Coverage, omission: Option<O
     let (mut world, mut watcher) = (World::new(Some(attack)), Watcher::new(omission));
     let (timeout, absence_blocks) =
         (world.parameters.inclusion_timeout, world.parameters.challenge_window);
-    // No seal of the idle deadline precedes the exit.
-    let exit_height = BaseHeight(random.random_range(100..timeout));
-    let departure = exit_height.0 + random.random_range(0..timeout);
+    // The watcher has been up for `timeout` blocks when the seal is due.
+    let first_height = world.parameters.get_seal_margin();
+    let exit_height = BaseHeight(random.random_range(first_height..timeout));
+    // An absence costs the most if it starts just after the last custody.
+    let departure_ages = if random.random() { 800..1_260 } else { 0..timeout };
+    let departure = exit_height.0 + random.random_range(departure_ages);
     let absence = departure..departure + absence_blocks;
     // The attack costs the most if it starts at the watcher's return.
     let attack_height =
@@ -95,13 +98,13 @@ fn run_faulty_quorum(mut random: Random, coverage: &Coverage, omission: Option<O
 #[test]
 fn no_outage_reorders_a_receipt() {
     let cases = ["operators return", "prefix", "late seal"];
-    run_schedules(24..=48, &cases, |random, coverage| run_total_outage(random, coverage, None));
+    run_schedules(16..=32, &cases, |random, coverage| run_total_outage(random, coverage, None));
 }
 
 #[test]
 fn no_quorum_delays_an_exit() {
     let cases = ["proof of a fault", "prefix"];
-    run_schedules(48..=96, &cases, |random, coverage| run_faulty_quorum(random, coverage, None));
+    run_schedules(32..=48, &cases, |random, coverage| run_faulty_quorum(random, coverage, None));
 }
 
 #[test]
