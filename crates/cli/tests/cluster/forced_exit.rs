@@ -33,6 +33,15 @@ async fn watcher_pays_every_exit_and_is_repaid_with_all_operators_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes minutes"]
+async fn scenario_passes_beside_a_faulty_watcher() {
+    let mut fixture = Fixture::acquire().await;
+    (fixture.options.parameters, fixture.options.has_faulty_watcher) =
+        (build_gameless_parameters(), true);
+    fixture.pass_scenario("forced-exit").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn censored_and_unpaid_withdrawals_become_forced_exits() {
     let fixture = Fixture::acquire().await;
     let config = fixture.options.build_devnet_config();

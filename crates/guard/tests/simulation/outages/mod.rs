@@ -15,7 +15,8 @@ const MAX_HEIGHT: u32 = 30_000;
 /// The seal that follows a void or an absence at the last moment takes this long to confirm.
 const SEAL_DELAY_BLOCKS: u32 = 7;
 
-/// Every node crashes with receipts that no checkpoint has. The watcher returns, and may crash again.
+/// Every node crashes with receipts that no checkpoint has. The watcher returns, and may crash
+/// again or be outbid for days.
 fn run_total_outage(mut random: Random, coverage: &Coverage, omission: Option<Omission>) {
     let mut world = World::new(random.random_bool(0.5).then_some(Attack::WithholdLast));
     let (mut watcher, timeout) = (Watcher::new(omission), world.parameters.inclusion_timeout);
@@ -27,6 +28,7 @@ fn run_total_outage(mut random: Random, coverage: &Coverage, omission: Option<Om
     // The operators hold a last block that the watcher lacks, and return within a day of it or never.
     let operator_return =
         random.random_bool(0.5).then(|| first_return + random.random_range(0..1_400));
+    let outbidding_end = first_return + 2 * timeout * u32::from(random.random_ratio(1, 4));
     let has_lapsed = first_return > crash_height + world.parameters.cosigner_lease;
 
     while world.is_exit_waiting(exit_height) {
@@ -39,6 +41,9 @@ fn run_total_outage(mut random: Random, coverage: &Coverage, omission: Option<Om
             || (second_crash..last_return).contains(&height);
         let held_count = world.log.len() - usize::from(height >= crash_height);
         watcher.run_block(&mut world, (!is_down).then_some(held_count), height < crash_height);
+        if (crash_height..outbidding_end).contains(&height) {
+            world.drop_log_posts();
+        }
         if operator_return.is_some_and(|first| height >= first) {
             world.run_operators();
         }
@@ -111,10 +116,10 @@ fn no_quorum_delays_an_exit() {
 fn each_rule_of_the_watcher_is_needed() {
     for omission in [Omission::CustodyWait, Omission::Uptime, Omission::Prefix] {
         println!("omitting {omission:?}");
-        expect_failure(200, |random, coverage| run_total_outage(random, coverage, Some(omission)));
+        expect_failure(64, |random, coverage| run_total_outage(random, coverage, Some(omission)));
     }
     for omission in [Omission::CustodyLimits, Omission::FaultProof] {
         println!("omitting {omission:?}");
-        expect_failure(200, |random, coverage| run_faulty_quorum(random, coverage, Some(omission)));
+        expect_failure(64, |random, coverage| run_faulty_quorum(random, coverage, Some(omission)));
     }
 }

@@ -134,6 +134,11 @@ impl World {
         }
     }
 
+    /// Keeps every waiting checkpoint, prefix and data post out of the next block.
+    pub fn drop_log_posts(&mut self) {
+        self.mempool.retain(|tag| matches!(tag, Tag::Seal(_) | Tag::WatcherDemand(_)));
+    }
+
     pub fn run_operators(&mut self) {
         self.post_log(self.count_segments());
     }
