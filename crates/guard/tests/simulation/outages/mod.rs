@@ -4,7 +4,7 @@
 mod watcher;
 mod world;
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use tovana_protocol::BaseHeight;
 use tovana_simulation::{Coverage, Random, expect_failure, run_schedules};
 
@@ -112,14 +112,21 @@ fn no_quorum_delays_an_exit() {
     run_schedules(32..=48, &cases, |random, coverage| run_faulty_quorum(random, coverage, None));
 }
 
+/// Each seed is the first that fails without its rule.
 #[test]
 fn each_rule_of_the_watcher_is_needed() {
-    for omission in [Omission::CustodyWait, Omission::Uptime, Omission::Prefix] {
+    type Schedule = fn(Random, &Coverage, Option<Omission>);
+    let cases: [(Omission, Schedule, u64); 5] = [
+        (Omission::CustodyWait, run_total_outage, 10),
+        (Omission::Uptime, run_total_outage, 4),
+        (Omission::Prefix, run_total_outage, 18),
+        (Omission::CustodyLimits, run_faulty_quorum, 12),
+        (Omission::FaultProof, run_faulty_quorum, 14),
+    ];
+    for (omission, run_schedule, seed) in cases {
         println!("omitting {omission:?}");
-        expect_failure(64, |random, coverage| run_total_outage(random, coverage, Some(omission)));
-    }
-    for omission in [Omission::CustodyLimits, Omission::FaultProof] {
-        println!("omitting {omission:?}");
-        expect_failure(64, |random, coverage| run_faulty_quorum(random, coverage, Some(omission)));
+        expect_failure(1, |_, coverage| {
+            run_schedule(Random::seed_from_u64(seed), coverage, Some(omission));
+        });
     }
 }
