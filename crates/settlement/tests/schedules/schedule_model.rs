@@ -197,10 +197,11 @@ impl ScheduleModel {
                     }
                 }
             }
-            Tag::Seal(seal) => {
-                if seal.signer == COSIGNING_WATCHER.get_address() && seal.sealed_height < height {
-                    self.sealed_height = self.sealed_height.max(seal.sealed_height);
-                }
+            Tag::Seal(seal)
+                if seal.signer == COSIGNING_WATCHER.get_address()
+                    && seal.sealed_height < height =>
+            {
+                self.sealed_height = self.sealed_height.max(seal.sealed_height);
             }
             Tag::Registry(tag) => {
                 let RegistryTag::Renewal(renewal) = &**tag else { return };
