@@ -19,8 +19,8 @@ mod maintenance;
 mod posting;
 pub mod prefix;
 mod routes;
-mod snapshots;
 pub mod sealing;
+mod snapshots;
 
 pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};
