@@ -20,7 +20,7 @@ All are from a shared 32-core machine with a load average of 90 to 800. CPU time
 
 The 63 tests used 1.2 cores each, and all passed. So the machine was mostly idle, and the remedy is scheduling more than cheaper devnets.
 
-## What changed
+## The first changes
 
 | Change | Its own gain |
 |---|---|
@@ -61,9 +61,50 @@ Two runs on an otherwise idle machine showed that the schedule above saturates i
 | 16 devnets, beside the builds of the releases and the alerts, from a clean clone | The build took 274 s, and the releases 743 s with 3,824 s of CPU time. After 16 minutes, about 50 process tests had yet to pass. A watcher paid an exit 123 blocks late at 10 ms a block, and an alert test timed out with a failed scrape. |
 | 10 devnets, five of them tests of deadlines, beside the alerts, the upgrade tests and `e2e`, with nothing to build | The machine was still saturated, at a load average of over 900. A lagging replica exposed a race in the checker, which compared a forced ledger's totals with the head's. |
 
-Every failure from load was in a test of a deadline or an alert. So those tests again get six cores each and run before the other process tests, no devnet
-starts during the builds, and the stages with devnets take turns. **That misses the goal of 20 minutes.** From the tests' times I estimate 35 to 42, against 43 before with fewer tests.
-The CPU time is too large for overlap alone: the next gains must come from cheaper devnets, from lockstep in the tests that have no deadline, and from cheaper builds of the releases.
+Every failure from load was in a test of a deadline or an alert. The next schedule therefore gave those tests six cores each, ran them before the other
+process tests, started no devnet during the builds, and let the stages with devnets take turns.
+
+## Taking turns left half of the machine idle
+
+One run of that schedule on an idle machine, from a clean clone, ended after `tests` because one test failed.
+
+| Stage | Start, s | Wall time, s | CPU time, s |
+|---|---|---|---|
+| `build` | 0 | 312 | 4,570 |
+| `releases` | 0 | 486 | 4,412 |
+| `lint` | 0 | 675 | 2,263 |
+| `tests` | 486 | 1,095 | 15,612 |
+| `upgrade` beside `e2e`, then `alerts` | 1,582 | 600 to 960, from other runs | |
+
+That is 36 to 42 minutes. `tests` used 14 cores, without the replicas whose guard was killed, and the later stages ran at most five devnets each.
+
+I then measured how much CPU a test of a deadline needs, on a shared machine whose scheduler gave my tests a fixed share.
+
+| Approximate cores for each devnet | Result |
+|---|---|
+| 0.5 to 1 | 37 tests of deadlines, 22 of earlier releases and 5 of alerts passed |
+| 0.3, in a peak of the load | `remittance_passes…` and `a_stranger_borrows…` missed deadlines, and a wallet command missed its timeout of 3 s |
+
+Each test ran once, and some of those that passed ran during that peak too. Six cores were thus far more than these tests need. The two failed
+overlaps had started 16 or more devnets, from stages that did not know of each other.
+
+## The present schedule
+
+| Change | Its own gain, estimated from the times above |
+|---|---|
+| `tests` starts when the workspace is built. A test of an earlier release waits in its wrapper, on the lock of the releases' build. | 3 minutes |
+| One nextest run has the tests of releases and alerts too. It keeps ten devnets running, of which at most five test deadlines. | 4 to 8 minutes |
+| `e2e` runs beside `tests`. Its four devnets are mostly idle. | It no longer follows them, which would cost 7 minutes |
+
+I estimate 26 to 29 minutes. **That misses the goal of 20.** All stages together take about 40,000 s of CPU time, which is 21 minutes of 32 cores, so no
+schedule reaches it. About half of a short test's CPU time is the hashing of its channels' scripts, which already uses the SHA instructions. Five
+upgrade tests take 400 to 530 s of CPU time each.
+
+These were considered and not built.
+
+- **A clock that waits for the nodes in every test.** It would change the timing of about 150 tests, and there was CPU time to run each only once.
+- **Less optimization for the releases.** It would save at most 90 s, and slow the old nodes down under a free-running clock.
+- **Shorter timeouts in the two wallet tests that wait for minutes.** They would then fail under load. Each now reserves one core in place of three.
 
 ## What did not help
 

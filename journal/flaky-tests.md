@@ -34,6 +34,7 @@ either copy is known to be incomplete. A page that the primary copy lost unnotic
 | Test | Cause |
 |---|---|
 | `a_watcher_restored_from_before_a_setup…` | Test. It stopped all peers until the restored watcher had opened a second channel, which now needs their log. They now withhold only the backups. |
+| `replica_ends_with_its_guard…`, once | Test, by reading. Linux had 32,768 process identifiers, and threads used them up within a minute. The check that the old replica had exited also accepted a thread with its identifier. |
 | `cancel_during_a_replay…`, once | Test. It read the era through a route that needs the replica, which had not started yet. |
 | `exits_beyond_the_capital…`, twice; `data_withholding_passes`, once | Not established. Each missed a deadline in blocks at a load average of about 1,000. In the one log that was kept, the watcher missed up to 9 blocks at a time. |
 
@@ -51,13 +52,13 @@ A model that did not write the code found both by reading.
 CI failed once on `operator_takes_everything_out…`, after a wait of 180 s. The test mines in lockstep, and the kept output had neither its error
 nor the watcher's log. The base height of 11,653 showed which wait it was: only one mines 10 blocks a poll at that point.
 
-24 runs on a loaded machine passed. My wrong guesses, each refuted by reading: a cached priority that outlived the leaver's seat, a deposit that
+38 runs on a loaded machine passed. My wrong guesses, each refuted by reading: a cached priority that outlived the leaver's seat, a deposit that
 reserved the watcher's last coin, a fee estimate that the node's own bids had raised, and a signer that counted as unavailable.
 
 | Fault | Cause | Evidence |
 |---|---|---|
-| The leaver's stake stayed locked for good. **Product.** | A watcher's deposit stays in its head or settled balance for over 200 blocks, and a vault's turn comes every 150. The rollover counted that balance toward the one vault of twice the usual size, and deposited half. The redeemer spent each half on a new, small vault. | It depends on the height at which the rollover starts, which load hardly changes. With that height shifted by 30 to 120 blocks, 2 of 8 runs failed, each with 17 equal deposits in a row. After the fix, none did. |
+| The leaver's stake stayed locked for good. **Product.** | A watcher's deposit stays in its head or settled balance for over 200 blocks, and a vault's turn comes every 150. The rollover counted that balance toward the one vault of twice the usual size, and deposited half. The redeemer spent each half on a new, small vault. | It depends on the height at which the rollover starts, which load hardly changes. With that height shifted by 30 to 120 blocks, 2 of 8 runs failed, each with 17 equal deposits in a row. After the fix, none of 8 did, apart from the next fault. |
 | `send-base --all` refused its own amount. **Product.** | The node queued a checkpoint between the quote and the signature, which took 9 from its spare coins. | Once in those later runs. `--all` now leaves a margin. |
 
-Repeating a lockstep test varies little. Shifting its phase against the periods of the protocol found in 8 runs what 24 repeats had not.
+Repeating a lockstep test varies little. Shifting its phase against the periods of the protocol found in 8 runs what 38 repeats had not.
 A failed test now prints its error after the logs, and the devnet stops its base ledger last, whose connection errors had filled every log's tail.
