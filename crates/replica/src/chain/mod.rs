@@ -286,6 +286,8 @@ impl Chain {
     }
 
     fn publish_view(&self, view: View) {
+        let Header { segment_count, timestamp_ms, .. } = view.header;
+        tracing::debug!(view = view.header.view, segment_count, timestamp_ms, "the head has moved");
         self.metrics.record_view(&view, self.mempool.count_operations());
         self.view.send_replace(Arc::new(view));
     }
