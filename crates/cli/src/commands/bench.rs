@@ -11,7 +11,7 @@ use tovana_harness::audit::{Coverage, audit_devnet};
 use tovana_harness::check::{check_directory, mark_unaudited};
 use tovana_harness::history::HistoryWriter;
 use tovana_harness::load::{
-    BridgeWorkload, HotAccount, Load, LoadOptions, Request, Workload, read_trace,
+    AmountLimits, BridgeWorkload, HotAccount, Load, LoadOptions, Request, Workload, read_trace,
 };
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
@@ -92,7 +92,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     client.prefer_nearby_operators().await;
     let mut load = match &arguments.trace {
         Some(path) => {
-            let requests = read_trace(path, devnet.account_count)?;
+            let requests =
+                read_trace(path, devnet.account_count, AmountLimits::from_client(&client))?;
             arguments.start_load(&client, &history, requests.into_iter()).await?
         }
         None => {

@@ -51,6 +51,13 @@ pub enum RequestKind {
     Withdraw,
 }
 
+/// The ledger's limits on the amounts of requests.
+#[derive(Clone, Copy, Debug)]
+pub struct AmountLimits {
+    min_deposit: Amount,
+    max_withdrawal: Amount,
+}
+
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
     /// From a transfer's scheduled time.
@@ -82,6 +89,22 @@ struct Generator {
     tasks: JoinSet<anyhow::Result<()>>,
 }
 
+impl AmountLimits {
+    pub fn from_client(client: &Client) -> Self {
+        let rules = client.get_rules();
+        let max_withdrawal = rules.get_max_withdrawal_amount(client.get_parameters());
+        Self { min_deposit: rules.get_fees().min_vault_amount, max_withdrawal }
+    }
+
+    fn clamp_amount(self, kind: RequestKind, amount: Amount) -> Amount {
+        match kind {
+            RequestKind::Transfer { .. } => amount,
+            RequestKind::Deposit => amount.max(self.min_deposit),
+            RequestKind::Withdraw => amount.min(self.max_withdrawal),
+        }
+    }
+}
+
 impl Default for LoadOptions {
     fn default() -> Self {
         Self {
@@ -96,24 +119,18 @@ impl Default for LoadOptions {
 
 impl Load {
     /// Prepares the accounts, then runs `requests`, which are in order of offset, in the
-    /// background. Nothing else may use the senders' nonces meanwhile. The amounts of deposits and
-    /// withdrawals are clamped to the ledger's limits.
+    /// background. Nothing else may use the senders' nonces meanwhile. Generated amounts are clamped
+    /// to the [`AmountLimits`], which [`read_trace`] has checked for a trace.
     pub async fn start(
         client: &Client,
         history: &HistoryWriter,
         requests: impl Iterator<Item = Request> + Clone + Send + 'static,
         options: LoadOptions,
     ) -> anyhow::Result<Self> {
-        let rules = client.get_rules();
-        let min_deposit = rules.get_fees().min_vault_amount;
-        let max_withdrawal = rules.get_max_withdrawal_amount(client.get_parameters());
-        let requests = requests.map(move |request| {
-            let amount = match request.kind {
-                RequestKind::Transfer { .. } => request.amount,
-                RequestKind::Deposit => request.amount.max(min_deposit),
-                RequestKind::Withdraw => request.amount.min(max_withdrawal),
-            };
-            Request { amount, ..request }
+        let limits = AmountLimits::from_client(client);
+        let requests = requests.map(move |request| Request {
+            amount: limits.clamp_amount(request.kind, request.amount),
+            ..request
         });
         let (accounts, deposits) = Accounts::prepare(client, requests.clone()).await?;
         let sender = Arc::new(TransferSender::new(client, history, accounts, &options));
