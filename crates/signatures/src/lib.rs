@@ -2,6 +2,8 @@
 //!
 //! ZIP 215 makes the verdicts equal to those of the single verification in the dispute guest.
 
+mod cache;
+
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
@@ -9,6 +11,8 @@ use commonware_parallel::Sequential;
 use tovana_protocol::{
     ACTION_NAMESPACE, Address, CertificateError, CertifiedHeader, Committee, NetworkId, Operation,
 };
+
+pub use self::cache::SignatureCache;
 
 /// A failed batch of this size is verified singly, which bounds what forgeries can cost.
 const MAX_UNSPLIT_BATCH: usize = 32;

@@ -8,6 +8,8 @@ mod prefix;
 pub(crate) mod seal;
 pub(crate) mod takeover;
 
+use std::sync::LazyLock;
+
 use anyhow::Context as _;
 use tovana_broadcaster::{Bidding, Class, Post, PostHandle};
 use tovana_chain::ToBitcoin;
@@ -17,6 +19,7 @@ use tovana_ledger::schedule::{self, BlockContext, LogPosition, ScheduleError};
 use tovana_ledger::{Config, Queries};
 use tovana_protocol::base::{Checkpoint, Tag, Transaction};
 use tovana_protocol::{Address, Amount, BaseHeight};
+use tovana_signatures::SignatureCache;
 use tovana_state::Store;
 use tovana_transport::run_blocking;
 
@@ -28,6 +31,9 @@ use crate::{Context, NodeKind, Service};
 
 /// Above a checkpoint of the largest committee. It saves decoding posted data.
 const MAX_CHECKPOINT_BYTES: usize = 16 * 1024;
+
+/// A checkpoint is projected again at each tip until its block is final.
+static VOTES: LazyLock<SignatureCache> = LazyLock::new(SignatureCache::default);
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let mut services = vec![
@@ -199,5 +205,7 @@ fn admit_checkpoint(
     let block =
         BlockContext { network_id, parameters, height, ledger_committee: committee.as_ref() };
     let transaction = Transaction::new(Vec::new(), Vec::new());
-    schedule::observe_tag(records, &block, &transaction, tag, Address::verify_signature)
+    schedule::observe_tag(records, &block, &transaction, tag, |signer, message, signature| {
+        VOTES.verify_signature(signer, message, signature)
+    })
 }

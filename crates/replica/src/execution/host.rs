@@ -1,29 +1,20 @@
 //! The ledger's access to base blocks and signature verification.
 
-use std::collections::HashSet;
-
-use parking_lot::Mutex;
 use tovana_chain::{FinalBlock, Follower};
 use tovana_ledger::Event;
 use tovana_protocol::base::{Transaction, TransactionPosition};
-use tovana_protocol::{
-    Address, BaseHeight, Digest, Domain, NetworkId, OperationId, Signature, SignedAction,
-};
+use tovana_protocol::{Address, BaseHeight, NetworkId, OperationId, Signature, SignedAction};
+use tovana_signatures::SignatureCache;
 
 use crate::StoreError;
-
-const MAX_CACHED_SIGNATURES: usize = 16_384;
 
 /// An operation, and the base transaction that holds it.
 pub type PostedOperation = (OperationId, TransactionPosition);
 
-/// Valid signatures that the ledger checked one by one. Every vault of a batch carries the same
-/// ones, and admission, proposal and execution would each verify them again.
-#[derive(Default)]
-pub struct SignatureCache(Mutex<HashSet<Digest>>);
-
 pub struct Host<'a> {
     base: &'a Follower,
+    /// Every vault of a batch carries the same signatures, and admission, proposal and execution
+    /// would each verify them again.
     signatures: &'a SignatureCache,
     failure: Option<StoreError>,
     /// Those that have executed without an error.
@@ -75,18 +66,6 @@ impl tovana_ledger::Host for Host<'_> {
     }
 
     fn verify_signature(&mut self, signer: &Address, message: &[u8], value: &Signature) -> bool {
-        let key = Digest::hash_parts(Domain::StateKey, &[&signer.0, &value.0, message]);
-        if self.signatures.0.lock().contains(&key) {
-            return true;
-        }
-        let is_valid = signer.verify_signature(message, value);
-        if is_valid {
-            let mut cache = self.signatures.0.lock();
-            if cache.len() >= MAX_CACHED_SIGNATURES {
-                cache.clear();
-            }
-            cache.insert(key);
-        }
-        is_valid
+        self.signatures.verify_signature(signer, message, value)
     }
 }

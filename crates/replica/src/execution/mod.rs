@@ -19,10 +19,11 @@ use tovana_chain::Follower;
 use tovana_ledger::statement::{SegmentEntries, record_segment};
 use tovana_ledger::{Ledger, LedgerError, Origin, Queries, list_transfer_keys, schedule};
 use tovana_protocol::{BaseHeight, NetworkId, Operation, Segment};
+use tovana_signatures::SignatureCache;
 use tovana_state::{Overlay, Store, Tree};
 
+use self::host::Host;
 pub use self::host::PostedOperation;
-use self::host::{Host, SignatureCache};
 use self::resumption::SharedLedger;
 pub use self::resumption::preload_settled_ledgers;
 pub use self::state::{ChainState, HeadState, LogState};
