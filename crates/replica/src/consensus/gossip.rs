@@ -18,7 +18,7 @@ use commonware_p2p::{Recipients, Sender as _};
 use futures::FutureExt;
 use tokio::sync::Semaphore;
 use tovana_api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
-use tovana_protocol::{Address, Digest, Header, decode, encode};
+use tovana_protocol::{Address, Digest, decode, encode};
 
 use super::Interceptor;
 use super::convert::to_address;
@@ -34,13 +34,17 @@ use crate::segment::BatchPosition;
 const SEND_INTERVAL: Duration = Duration::from_millis(5);
 /// Longer, because each batch is a message to every operator.
 const SPREAD_INTERVAL: Duration = Duration::from_millis(20);
-const RATE_WINDOW: Duration = Duration::from_millis(250);
+/// Spreading starts once the log has outgrown the threshold by what the threshold allows in this
+/// time. The backlog of a pause is thus no high rate, and spreading would only slow its draining.
+const BURST_TIME: Duration = Duration::from_secs(2);
 /// Spreading goes on for this long after the rate has fallen, and so through a failed term.
 const SPREAD_HOLD_TIME: Duration = Duration::from_secs(2);
 /// A spread operation that still waits after this time goes to each new leader too.
 const RESEND_AGE: Duration = Duration::from_secs(1);
-/// Spread operations wait this long for others, because large batches verify twice as fast.
-const COLLECTION_TIME: Duration = Duration::from_millis(5);
+/// Spread operations wait this long for others, unless [`MIN_FAST_BATCH`] have arrived.
+const COLLECTION_TIME: Duration = Duration::from_millis(20);
+/// From about this size, a batch of signatures verifies twice as fast.
+const MIN_FAST_BATCH: usize = 384;
 const OPERATIONS_PER_JOB: usize = 1_024;
 /// The most verification jobs at a time for forwarded operations.
 const MAX_ADMISSION_JOBS: usize = 4;
@@ -57,22 +61,33 @@ type Received = (Address, Batch, Option<Digest>);
 /// Decides from the growth of the log whether to spread, so all operators decide alike.
 struct RateMeter {
     min_bytes_per_second: u64,
-    window_start: (Instant, u64),
+    /// The time and the size of the log at the last call.
+    previous: (Instant, u64),
+    /// The level of a leaky bucket, which the log fills and which drains at the threshold.
+    excess_bytes: f64,
     spread_until: Instant,
 }
 
 impl RateMeter {
-    fn should_spread(&mut self, head: &Header, now: Instant) -> bool {
-        let (start, start_bytes) = self.window_start;
-        if now >= start + RATE_WINDOW {
-            let rate =
-                head.byte_count.saturating_sub(start_bytes) as f64 / (now - start).as_secs_f64();
-            if rate >= self.min_bytes_per_second as f64 {
-                self.spread_until = now + SPREAD_HOLD_TIME;
-            }
-            self.window_start = (now, head.byte_count);
+    fn new(min_bytes_per_second: u64, log_bytes: u64, now: Instant) -> Self {
+        Self {
+            min_bytes_per_second,
+            previous: (now, log_bytes),
+            excess_bytes: 0.0,
+            spread_until: now,
         }
-        now < self.spread_until || self.min_bytes_per_second == 0
+    }
+
+    fn should_spread(&mut self, log_bytes: u64, now: Instant) -> bool {
+        let (time, previous_bytes) = std::mem::replace(&mut self.previous, (now, log_bytes));
+        let count_bytes = |time: Duration| self.min_bytes_per_second as f64 * time.as_secs_f64();
+        let level = (self.excess_bytes - count_bytes(now - time)).max(0.0)
+            + log_bytes.saturating_sub(previous_bytes) as f64;
+        self.excess_bytes = level.min(count_bytes(BURST_TIME));
+        if level >= count_bytes(BURST_TIME) {
+            self.spread_until = now + SPREAD_HOLD_TIME;
+        }
+        now < self.spread_until
     }
 }
 
@@ -91,18 +106,15 @@ pub async fn send_operations(
 ) -> ! {
     let mut insertions = chain.mempool.watch_insertions();
     let mut current_view = schedule.current_view.subscribe();
-    let mut meter = RateMeter {
-        min_bytes_per_second: chain.tuning.min_spread_bytes_per_second,
-        window_start: (Instant::now(), chain.get_view().header.byte_count),
-        spread_until: Instant::now(),
-    };
+    let min_rate = chain.tuning.min_spread_bytes_per_second;
+    let mut meter = RateMeter::new(min_rate, chain.get_view().header.byte_count, Instant::now());
     let mut informed = Vec::new();
     loop {
         let leaders = schedule.list_upcoming();
         let (old, new): (Vec<_>, Vec<_>) =
             leaders.iter().cloned().partition(|leader| informed.contains(leader));
         let unsent = chain.mempool.take_unsent();
-        let is_spreading = meter.should_spread(&chain.get_view().header, Instant::now());
+        let is_spreading = meter.should_spread(chain.get_view().header.byte_count, Instant::now());
         if is_spreading {
             spread_operations(chain, schedule, &mut sender, &unsent);
         } else if !old.is_empty() {
@@ -167,7 +179,7 @@ pub async fn receive_operations(chain: Arc<Chain>, receiver: lookup::Receiver<Pu
         let permit = inbox.buffer_until(Arc::clone(&jobs).acquire_owned()).await;
         let (mut operation_count, mut messages) = (first.1.len(), vec![first]);
         while operation_count < OPERATIONS_PER_JOB {
-            let next = match deadline {
+            let next = match deadline.filter(|_| operation_count < MIN_FAST_BATCH) {
                 Some(deadline) => runtime::timeout_at(deadline, inbox.receive_message()).await.ok(),
                 None => inbox.receive_message().now_or_never(),
             };
@@ -209,4 +221,32 @@ fn list_operations(
             digest.map(|batch_digest| BatchPosition { batch_digest, index }),
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether a node spreads after each step, in which the log grows by so many bytes.
+    fn list_decisions(steps: impl IntoIterator<Item = (u64, u64)>) -> Vec<bool> {
+        let (mut now, mut log_bytes) = (Instant::now(), 0);
+        let mut meter = RateMeter::new(1_500_000, log_bytes, now);
+        let decide = |(duration_ms, byte_count)| {
+            (now, log_bytes) = (now + Duration::from_millis(duration_ms), log_bytes + byte_count);
+            meter.should_spread(log_bytes, now)
+        };
+        steps.into_iter().map(decide).collect()
+    }
+
+    #[test]
+    fn backlog_of_a_pause_starts_no_spreading() {
+        let steps = [(5_000, 0), (250, 2_250_000), (250, 112_500), (250, 112_500)];
+        assert_eq!(list_decisions(steps), [false; 4]);
+    }
+
+    #[test]
+    fn high_rate_starts_spreading_soon_and_outlasts_a_failed_term() {
+        let steps = [(100, 1_600_000), (100, 1_600_000), (1_000, 0), (1_000, 0)];
+        assert_eq!(list_decisions(steps), [false, true, true, false]);
+    }
 }

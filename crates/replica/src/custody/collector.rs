@@ -21,10 +21,12 @@ use crate::runtime::{self, Instant};
 use crate::sync::{Peers, RECONNECT_DELAY};
 
 /// The operators are asked once the watchers have taken this long. A shorter delay would make
-/// networks that span continents pay for a second sync and for the operators' statements.
-pub(super) const WATCHER_TIMEOUT: Duration = Duration::from_millis(100);
-/// How long a signer is followed after the last receipt that may need it.
-const DEMAND_LIFETIME: Duration = Duration::from_secs(10);
+/// networks that span continents pay for a second sync and for the operators' statements, which
+/// cost a replica a seventh of its CPU time with 40 operators.
+pub(super) const WATCHER_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a signer is followed after the last receipt that may need it. Watchers are late when
+/// processors are busy, so a long time would prolong the overload.
+pub(super) const DEMAND_LIFETIME: Duration = Duration::from_secs(2);
 const ROSTER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A statement beyond the head blocks its signer's stream for this long at most.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);

@@ -7,9 +7,10 @@ use std::time::Duration;
 use tovana_api::{Custody, CustodyRequest, ReceiptResponse, ReceiptWithCustody, SignedLog};
 use tovana_protocol::{Address, Committee, Digest, Header, Receipt};
 
-use super::collector::{Statements, WATCHER_TIMEOUT, has_signed};
+use super::collector::{DEMAND_LIFETIME, Statements, WATCHER_TIMEOUT, has_signed};
 use super::{SignedStatement, list_live_watchers};
 use crate::chain::Chain;
+use crate::runtime::Instant;
 use crate::{Replica, StoreError, SubmitError, run_unless_small, runtime};
 
 /// The client then tries another node, which may reach more signers.
@@ -67,6 +68,7 @@ impl Replica {
                     let committee = committee.ok_or(StoreError::HeadersMissing)?;
                     signatures =
                         self.wait_for_signatures(&required, &committee, segment_count).await?;
+                    tracing::debug!(segment_count, signer_count = signatures.len(), "has custody");
                 }
                 None => runtime::timeout(CUSTODY_TIMEOUT, chain.take_custody(segment_count))
                     .await
@@ -130,11 +132,19 @@ impl Replica {
             return Ok(signatures);
         }
         metrics.custody_fallbacks.inc();
-        collector.request_statements(committee.get_operators());
-        wait_for_signers(CUSTODY_TIMEOUT).await.map_err(|error| {
-            metrics.custody_timeouts.inc();
-            SubmitError::NoCustody(error)
-        })
+        let deadline = Instant::now() + CUSTODY_TIMEOUT;
+        loop {
+            collector.request_statements(required.watchers.iter().filter(is_known));
+            collector.request_statements(committee.get_operators());
+            match wait_for_signers(DEMAND_LIFETIME / 2).await {
+                Ok(signatures) => return Ok(signatures),
+                Err(error) if Instant::now() >= deadline => {
+                    metrics.custody_timeouts.inc();
+                    return Err(SubmitError::NoCustody(error));
+                }
+                Err(_) => {}
+            }
+        }
     }
 }
 
