@@ -4,14 +4,13 @@ use std::cmp::Ordering;
 use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::mpsc;
 use tovana_ledger::{Account, LedgerError, Queries};
 use tovana_protocol::{Address, Operation, OperationId, SignedAction};
 use tovana_signatures::verify_actions;
 use tovana_state::Overlay;
 
 use super::eviction::recheck_operation;
-use super::{Outcome, Pending, Waiter};
+use super::{Pending, Waiter};
 use crate::chain::Chain;
 use crate::runtime::Instant;
 use crate::segment::BatchPosition;
@@ -37,19 +36,13 @@ pub struct Candidate {
     pub readiness: Readiness,
 }
 
-pub fn admit_owned(
-    chain: &Chain,
-    operations: Vec<Vec<u8>>,
-    outcomes: &mpsc::UnboundedSender<Outcome>,
-) -> Vec<OperationId> {
+/// Verifies and keeps the encoded operations of this node's clients. Blocks the thread.
+pub fn admit_owned(chain: &Chain, operations: Vec<(OperationId, Vec<u8>, Waiter)>) {
     let (view, arrival) = (chain.get_view(), Instant::now());
     let availability = check_availability(chain, &view);
-    let ids: Vec<_> = operations.iter().map(|bytes| OperationId::from_encoded(bytes)).collect();
     let mut decoded = Vec::with_capacity(operations.len());
-    for (index, encoded) in operations.into_iter().enumerate() {
-        let waiter = Waiter { index: index as u32, outcomes: outcomes.clone() };
-        let decode =
-            |()| Pending::decode(ids[index], encoded, arrival).map_err(SubmitError::Malformed);
+    for (id, encoded, waiter) in operations {
+        let decode = |()| Pending::decode(id, encoded, arrival).map_err(SubmitError::Malformed);
         match availability.clone().and_then(decode) {
             Ok(pending) => decoded.push((pending, waiter)),
             Err(error) => waiter.notify(Err(error)),
@@ -76,7 +69,6 @@ pub fn admit_owned(
     }
     refused_count += chain.mempool.insert_owned(candidates);
     chain.metrics.overloaded_operations.inc_by(refused_count as u64);
-    ids
 }
 
 /// Unsigned operations pass. They are few, and the bridge depends on them.

@@ -1,8 +1,9 @@
 //! Refuses the excess when clients offer more than the chain executes.
 //!
 //! A fixed limit would either refuse bursts or let a queue of many seconds build up. So the limit
-//! is high until this node's operations are late in block after block. It then falls to what the
-//! chain executes of them in [`TARGET_DELAY`], and stays there while anything is refused.
+//! is high until this node's operations are late in block after block, or no block comes. It then
+//! falls to what the chain executes of them in [`TARGET_DELAY`], and stays there while anything is
+//! refused.
 //!
 //! Only operations that could execute when they arrived count as late. The others also wait for
 //! their sender's earlier nonces, and refusing more would only hold those up.
@@ -11,6 +12,7 @@
 //! left, the fewer operations one sender may queue. So the busiest senders are refused first.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::runtime::Instant;
@@ -22,7 +24,11 @@ const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// The limit stays for this long after the last sign of congestion, so that it does not oscillate.
 const HOLD_TIME: Duration = Duration::from_secs(1);
 /// Covers one of 40 nodes' share of 25 s of outage at 3,000 operations a second.
-const MIN_LIMIT: usize = 2_048;
+const BACKLOG_LIMIT: usize = 2_048;
+/// An outage's backlog drains sooner than this. Afterwards the limit may fall below
+/// [`BACKLOG_LIMIT`], because 40 nodes with that many operations each can be many seconds of work.
+const BACKLOG_TIME: Duration = Duration::from_secs(3);
+const MIN_LIMIT: usize = 256;
 /// A sender may queue this many times the room that is left.
 const SENDER_FACTOR: usize = 16;
 
@@ -32,7 +38,8 @@ pub struct Congestion {
     commits: VecDeque<(Instant, usize)>,
     /// The first of the late commits that came in a row.
     late_since: Option<Instant>,
-    congested_until: Option<Instant>,
+    /// From the commit that showed the last congestion, until that ends.
+    congested: Option<Range<Instant>>,
     refusing_until: Option<Instant>,
 }
 
@@ -77,8 +84,8 @@ impl Limit {
 
 impl Congestion {
     pub fn new(max_weight: usize) -> Self {
-        let (commits, late_since, congested_until, refusing_until) = Default::default();
-        Self { max_weight, commits, late_since, congested_until, refusing_until }
+        let (commits, late_since, congested, refusing_until) = Default::default();
+        Self { max_weight, commits, late_since, congested, refusing_until }
     }
 
     pub fn record_commit(&mut self, sample: &CommitSample, now: Instant) {
@@ -87,15 +94,18 @@ impl Congestion {
         let Some(mean_delay) = sample.total_delay.checked_div(sample.delay_count) else { return };
         self.late_since = (mean_delay > TARGET_DELAY).then(|| self.late_since.unwrap_or(now));
         if self.late_since.is_some_and(|start| now >= start + MIN_LATE_TIME) {
-            self.congested_until = Some(now + HOLD_TIME);
+            self.congested = Some(self.get_start(now).unwrap_or(now)..now + HOLD_TIME);
         }
     }
 
     pub fn record_refusal(&mut self, now: Instant) {
         self.refusing_until = Some(now + HOLD_TIME);
-        if self.congested_until > Some(now) {
-            self.congested_until = self.refusing_until;
-        }
+        self.congested = self.get_start(now).map(|start| start..now + HOLD_TIME);
+    }
+
+    /// Returns the start of the congestion that lasts at `now`.
+    fn get_start(&self, now: Instant) -> Option<Instant> {
+        self.congested.as_ref().filter(|range| now < range.end).map(|range| range.start)
     }
 
     /// Whether a gap in a sender's nonces is probably a refused operation.
@@ -109,11 +119,15 @@ impl Congestion {
 
     pub fn get_limit(&self, now: Instant) -> Limit {
         let mut shared = self.max_weight;
-        if self.congested_until > Some(now) {
+        let start = self.get_start(now);
+        let is_stalled = self.commits.back().is_some_and(|(time, _)| now >= *time + RATE_WINDOW);
+        if start.is_some() || is_stalled {
             let recent = self.commits.iter().filter(|(time, _)| now < *time + RATE_WINDOW);
             let weight: usize = recent.map(|(_, weight)| weight).sum();
             let drainable = weight as f64 * TARGET_DELAY.div_duration_f64(RATE_WINDOW);
-            shared = shared.min(MIN_LIMIT.max(drainable as usize));
+            let is_backlog = start.is_none_or(|start| now < start + BACKLOG_TIME);
+            let min_limit = if is_backlog { BACKLOG_LIMIT } else { MIN_LIMIT };
+            shared = shared.min(min_limit.max(drainable as usize));
         }
         Limit { shared, first_operation: shared + shared / 2 }
     }
@@ -137,8 +151,31 @@ mod tests {
         assert_eq!(congestion.get_limit(now).shared, 7_000);
 
         congestion.record_refusal(now + HOLD_TIME / 2);
-        assert_eq!(congestion.get_limit(now + HOLD_TIME).shared, MIN_LIMIT);
+        assert_eq!(congestion.get_limit(now + HOLD_TIME).shared, BACKLOG_LIMIT);
+        congestion.record_commit(&CommitSample::default(), now + 2 * HOLD_TIME);
         assert_eq!(congestion.get_limit(now + 2 * HOLD_TIME).shared, MAX_WEIGHT);
+    }
+
+    #[test]
+    fn the_limit_falls_while_no_block_comes() {
+        let (now, mut congestion) = (Instant::now(), Congestion::new(MAX_WEIGHT));
+        congestion.record_commit(&CommitSample::default(), now);
+        let limits = [RATE_WINDOW / 2, RATE_WINDOW, 9 * BACKLOG_TIME]
+            .map(|delay| congestion.get_limit(now + delay).shared);
+        assert_eq!(limits, [MAX_WEIGHT, BACKLOG_LIMIT, BACKLOG_LIMIT]);
+    }
+
+    #[test]
+    fn a_lasting_congestion_leaves_no_room_for_a_backlog() {
+        let (mut now, mut congestion) = (Instant::now(), Congestion::new(MAX_WEIGHT));
+        let mut sample = CommitSample::default();
+        sample.add_operation(250, Some(2 * TARGET_DELAY));
+        let limits = [(); 8].map(|()| {
+            now += RATE_WINDOW / 2;
+            congestion.record_commit(&sample, now);
+            congestion.get_limit(now).shared
+        });
+        assert_eq!(limits[1..], [2_048, 2_048, 2_048, 2_048, 2_048, 2_048, 350]);
     }
 
     #[test]

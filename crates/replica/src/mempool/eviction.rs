@@ -17,7 +17,6 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An owned operation that is still waiting after this time is checked again.
 const RECHECK_AGE: Duration = Duration::from_secs(1);
-const STALE_AGE: Duration = Duration::from_secs(2);
 const FORWARDED_LIFETIME: Duration = Duration::from_secs(4);
 const OWNED_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -43,7 +42,6 @@ pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
 
 fn evict_owned(chain: &Chain, now: Instant) {
     let view = chain.get_view();
-    chain.mempool.stripes.lock_each().for_each(|mut queues| queues.mark_stale(now - STALE_AGE));
     let mut last_failure: Option<Arc<Pending>> = None;
     for pending in chain.mempool.list_owned_where(|entry| now >= entry.refreshed + RECHECK_AGE) {
         let is_orphan =

@@ -27,11 +27,12 @@ struct Room {
 }
 
 impl Room {
-    /// Stale operations do not count against the congestion limit. Otherwise they could keep out
-    /// the very operations that they wait for.
+    /// Operations behind nonce gaps do not count against the congestion limit. Otherwise they could
+    /// keep out the very operations that they wait for.
     fn admits(&self, queues: &Queues, slot: Slot) -> bool {
-        let (Weights { owned, stale, .. }, count) = (self.weights, queues.count_predecessors(slot));
-        self.max_limit.has_room(owned, count) && self.limit.has_room(owned - stale, count)
+        let (Weights { owned, gapped, .. }, count) =
+            (self.weights, queues.count_predecessors(slot));
+        self.max_limit.has_room(owned, count) && self.limit.has_room(owned - gapped, count)
     }
 }
 

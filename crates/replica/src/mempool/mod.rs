@@ -13,6 +13,7 @@ mod insertion;
 mod pending;
 mod pressure;
 mod queues;
+mod request_queue;
 #[cfg(test)]
 mod schedules;
 mod selection;
@@ -27,7 +28,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rayon::slice::ParallelSliceMut;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tovana_ledger::LedgerError;
 
 pub use self::admission::{admit_forwarded, has_executable};
@@ -42,9 +43,10 @@ pub use self::pending::{Pending, encode_batches, split_batches};
 use self::pressure::Pressure;
 pub use self::pressure::{UnsettledData, list_action_sizes};
 use self::queues::Entry;
+use self::request_queue::RequestQueue;
 pub use self::selection::{Candidates, select_operations};
 use self::stripes::Stripes;
-use self::submission::RequestLimits;
+use self::submission::MAX_REPEAT_LOOKUPS;
 pub use self::submission::Submission;
 use crate::SubmitError;
 use crate::runtime::Instant;
@@ -56,7 +58,8 @@ pub struct Mempool {
     pub batches: BatchCache,
     pub budgets: PeerBudgets,
     pub pressure: RwLock<Pressure>,
-    requests: RequestLimits,
+    requests: RequestQueue,
+    repeat_lookups: Semaphore,
     /// It is locked before a stripe or `unsent`, and lets one request insert at a time.
     congestion: Mutex<Congestion>,
     stripes: Stripes,
@@ -87,7 +90,8 @@ impl Mempool {
             batches: BatchCache::default(),
             budgets: PeerBudgets::default(),
             pressure: RwLock::default(),
-            requests: RequestLimits::default(),
+            requests: RequestQueue::default(),
+            repeat_lookups: Semaphore::new(MAX_REPEAT_LOOKUPS),
             congestion: Congestion::new(max_owned_weight).into(),
             stripes: Stripes::default(),
             unsent: Mutex::default(),

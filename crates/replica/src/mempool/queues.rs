@@ -31,8 +31,6 @@ pub struct Entry {
     pub waiters: Vec<Waiter>,
     /// It is owned and arrived with no earlier nonce outstanding, so only the chain delays it.
     pub was_executable: bool,
-    /// It has waited so long that it is probably blocked by a gap in the nonces.
-    is_stale: bool,
     /// It is owned, and an earlier nonce was missing when that was last checked.
     is_gapped: bool,
     /// It failed in a block for a nonce gap. Leaders skip it and the sender's later ones until an
@@ -52,7 +50,6 @@ pub struct Queues {
     owned_counts: HashMap<Address, usize>,
     weights: HashMap<Source, usize>,
     total_weight: usize,
-    stale_weight: usize,
     gapped_weight: usize,
 }
 
@@ -80,22 +77,6 @@ impl Queues {
 
     pub fn get_total_weight(&self) -> usize {
         self.total_weight
-    }
-
-    /// Returns the weight of the owned operations that are stale.
-    pub fn get_stale_weight(&self) -> usize {
-        self.stale_weight
-    }
-
-    pub fn mark_stale(&mut self, max_arrival: Instant) {
-        for sender in self.owned_counts.keys() {
-            for entry in self.entries.get_mut(sender).into_iter().flatten() {
-                if entry.source.is_none() && !entry.is_stale && entry.refreshed <= max_arrival {
-                    entry.is_stale = true;
-                    self.stale_weight += entry.weight;
-                }
-            }
-        }
     }
 
     /// Returns the weight of the owned operations behind nonce gaps.
@@ -198,7 +179,6 @@ impl Queues {
             proposed_view: None,
             waiters: Vec::new(),
             was_executable: false,
-            is_stale: false,
             is_gapped: false,
             is_parked: false,
             nonce,
@@ -229,7 +209,6 @@ impl Queues {
         }
         *self.weights.entry(entry.source).or_default() -= entry.weight;
         self.total_weight -= entry.weight;
-        self.stale_weight -= if entry.is_stale { entry.weight } else { 0 };
         self.gapped_weight -= if entry.is_gapped { entry.weight } else { 0 };
         Some(entry)
     }

@@ -32,8 +32,6 @@ pub struct Stripes {
 pub struct Weights {
     pub total: usize,
     pub owned: usize,
-    /// The part of `owned` that is stale.
-    pub stale: usize,
     /// The part of `owned` that is behind nonce gaps.
     pub gapped: usize,
 }
@@ -52,7 +50,6 @@ impl Stripes {
         self.lock_each().fold(Weights::default(), |sum, queues| Weights {
             total: sum.total + queues.get_total_weight(),
             owned: sum.owned + queues.get_weight(None),
-            stale: sum.stale + queues.get_stale_weight(),
             gapped: sum.gapped + queues.get_gapped_weight(),
         })
     }

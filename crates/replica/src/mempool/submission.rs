@@ -3,41 +3,19 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tovana_ledger::LedgerError;
 use tovana_protocol::OperationId;
 
 use super::Outcome;
-use super::admission::admit_owned;
+use super::request_queue::{Request, admit_request};
 use crate::chain::Chain;
 use crate::runtime::Instant;
 use crate::segment::Position;
-use crate::{StoreError, SubmitError, run_blocking};
+use crate::{StoreError, SubmitError};
 
-/// About ten transfers, and less than any vault certificate of a large committee.
-const MAX_INLINE_BYTES: usize = 1_500;
-/// The other cores stay free for consensus, however much clients send.
-const MAX_ADMISSION_JOBS: usize = 3;
-/// About 100,000 transfers.
-const MAX_QUEUED_BYTES: usize = 16 * 1024 * 1024;
-const MAX_REPEAT_LOOKUPS: usize = 256;
-
-/// Bounds the work that requests cause outside the mempool.
-pub struct RequestLimits {
-    admission_jobs: Arc<Semaphore>,
-    queued_bytes: Semaphore,
-    repeat_lookups: Semaphore,
-}
-
-impl Default for RequestLimits {
-    fn default() -> Self {
-        Self {
-            admission_jobs: Semaphore::new(MAX_ADMISSION_JOBS).into(),
-            queued_bytes: Semaphore::new(MAX_QUEUED_BYTES),
-            repeat_lookups: Semaphore::new(MAX_REPEAT_LOOKUPS),
-        }
-    }
-}
+/// The searches at a time for operations that have already executed.
+pub(super) const MAX_REPEAT_LOOKUPS: usize = 256;
 
 /// Operations from one request. Dropping it leaves them in the mempool.
 pub struct Submission {
@@ -52,23 +30,16 @@ impl Submission {
     pub async fn submit(chain: &Arc<Chain>, operations: Vec<Vec<u8>>) -> Self {
         // Each operation sends one outcome, so the request bounds the channel.
         let (sender, outcomes) = mpsc::unbounded_channel();
-        let (operation_count, limits) = (operations.len(), &chain.mempool.requests);
-        let byte_count: usize = operations.iter().map(Vec::len).sum();
-        let ids = if byte_count <= MAX_INLINE_BYTES {
-            admit_owned(chain, operations, &sender)
-        } else if let Ok(_queued) = limits.queued_bytes.try_acquire_many(byte_count as u32) {
-            let job = Arc::clone(&limits.admission_jobs).acquire_owned().await;
-            let chain = Arc::clone(chain);
-            // The job keeps its permit even if the client cancels the request.
-            run_blocking(move || (admit_owned(&chain, operations, &sender), job)).await.0
-        } else {
+        let operation_count = operations.len();
+        let request = Request { operations, outcomes: sender.clone() };
+        let ids = admit_request(chain, request).await.unwrap_or_else(|| {
             chain.mempool.congestion.lock().record_refusal(Instant::now());
             chain.metrics.overloaded_operations.inc_by(operation_count as u64);
             for index in 0..operation_count as u32 {
                 sender.send((index, Err(SubmitError::Overloaded))).ok();
             }
             Vec::new()
-        };
+        });
         Self { chain: Arc::clone(chain), ids, outcomes }
     }
 
@@ -98,7 +69,7 @@ impl Submission {
                 matches!(result, Err(SubmitError::Rejected(LedgerError::NonceUsed { .. })))
             });
             let used_ids = used.map(|(index, _)| get_id(*index)).collect();
-            let found = match self.chain.mempool.requests.repeat_lookups.try_acquire() {
+            let found = match self.chain.mempool.repeat_lookups.try_acquire() {
                 Ok(_lookup) => self.find_executions(ids, used_ids).await.map_err(SubmitError::from),
                 Err(_) => Err(SubmitError::Timeout),
             };

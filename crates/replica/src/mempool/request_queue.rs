@@ -1,0 +1,121 @@
+//! Takes clients' requests through admission, off the async threads.
+//!
+//! Wallets send one operation each. Those that wait together are verified as one batch, so the cost
+//! of each falls as the load rises. Small and large requests wait separately, so that a flood of
+//! batches delays no wallet.
+
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tovana_protocol::OperationId;
+
+use super::admission::admit_owned;
+use super::{Outcome, Waiter};
+use crate::chain::Chain;
+use crate::{run_blocking, runtime};
+
+/// About ten transfers, and less than any vault certificate of a large committee.
+const MAX_SMALL_BYTES: usize = 1_500;
+/// A tenth of a second of work, if each has one transfer.
+const MAX_SMALL_REQUESTS: usize = 4_096;
+/// Larger batches verify no faster.
+const SMALL_REQUESTS_PER_BATCH: usize = 512;
+/// The other cores stay free for consensus, however much clients send.
+const MAX_LARGE_JOBS: usize = 3;
+/// About 100,000 transfers.
+const MAX_LARGE_QUEUE_BYTES: usize = 16 * 1024 * 1024;
+
+pub(super) struct Request {
+    pub operations: Vec<Vec<u8>>,
+    pub outcomes: mpsc::UnboundedSender<Outcome>,
+}
+
+#[derive(Default)]
+struct SmallRequests {
+    requests: VecDeque<(Request, oneshot::Sender<Vec<OperationId>>)>,
+    has_worker: bool,
+}
+
+pub struct RequestQueue {
+    small: Mutex<SmallRequests>,
+    large_jobs: Arc<Semaphore>,
+    large_bytes: Semaphore,
+}
+
+impl Default for RequestQueue {
+    fn default() -> Self {
+        Self {
+            small: Mutex::default(),
+            large_jobs: Semaphore::new(MAX_LARGE_JOBS).into(),
+            large_bytes: Semaphore::new(MAX_LARGE_QUEUE_BYTES),
+        }
+    }
+}
+
+/// Returns the IDs of the operations once each is in the mempool or has an outcome. Returns `None`
+/// if the queue is full, and then sends no outcome.
+pub(super) async fn admit_request(
+    chain: &Arc<Chain>,
+    request: Request,
+) -> Option<Vec<OperationId>> {
+    let (queue, chain) = (&chain.mempool.requests, Arc::clone(chain));
+    let byte_count: usize = request.operations.iter().map(Vec::len).sum();
+    if byte_count > MAX_SMALL_BYTES {
+        let _queued = queue.large_bytes.try_acquire_many(byte_count as u32).ok()?;
+        let job = Arc::clone(&queue.large_jobs).acquire_owned().await;
+        // The job keeps its permit even if the client cancels the request.
+        return run_blocking(move || (admit_batch(&chain, vec![request]), job)).await.0.pop();
+    }
+    let (sender, ids) = oneshot::channel();
+    {
+        let mut small = queue.small.lock();
+        if small.requests.len() >= MAX_SMALL_REQUESTS {
+            return None;
+        }
+        small.requests.push_back((request, sender));
+        if !std::mem::replace(&mut small.has_worker, true) {
+            runtime::spawn_blocking(move || admit_small_requests(&chain));
+        }
+    }
+    Some(ids.await.expect("admission panicked"))
+}
+
+/// Returns once the queue is empty.
+fn admit_small_requests(chain: &Chain) {
+    let queue = &chain.mempool.requests.small;
+    loop {
+        let mut small = queue.lock();
+        let count = small.requests.len().min(SMALL_REQUESTS_PER_BATCH);
+        if count == 0 {
+            small.has_worker = false;
+            return;
+        }
+        let (requests, senders): (Vec<_>, Vec<_>) = small.requests.drain(..count).unzip();
+        drop(small);
+        // A panic drops the senders, which their requests report.
+        let ids = catch_unwind(AssertUnwindSafe(|| admit_batch(chain, requests)));
+        for (sender, ids) in senders.into_iter().zip(ids.unwrap_or_default()) {
+            // The client may have left.
+            sender.send(ids).ok();
+        }
+    }
+}
+
+/// Returns the IDs of each request's operations.
+fn admit_batch(chain: &Chain, requests: Vec<Request>) -> Vec<Vec<OperationId>> {
+    let mut batch = Vec::new();
+    let add_request = |Request { operations, outcomes }| {
+        let add_operation = |(index, encoded): (u32, Vec<u8>)| {
+            let id = OperationId::from_encoded(&encoded);
+            batch.push((id, encoded, Waiter { index, outcomes: outcomes.clone() }));
+            id
+        };
+        (0..).zip(operations).map(add_operation).collect()
+    };
+    let ids = requests.into_iter().map(add_request).collect();
+    admit_owned(chain, batch);
+    ids
+}
