@@ -140,3 +140,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="TovanaDutyFailing",severity="page"}', value: 1 }
           - { labels: '{alertname="TovanaDiskFilling",severity="ticket"}', value: 1 }
+  - name: unsettled data pages before payments are rationed
+    interval: 1m
+    input_series:
+      - { series: 'tovana_unsettled_data_percent', values: 45+1x15 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 10m
+        exp_samples: []
+      - expr: *fired
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="TovanaUnsettledData",severity="page"}', value: 1 }

@@ -101,6 +101,11 @@ groups:
         expr: increase(tovana_side_certified_violations_total[10m]) > 0
         labels: { severity: page }
         annotations: { summary: "A quorum certified an invalid side block" }
+      - alert: TovanaUnsettledData
+        expr: tovana_unsettled_data_percent > 50
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Unsettled data is at {{ $value }}% of its limit, and payments are rationed above 62%; a watcher may have stopped attesting" }
       - alert: TovanaLiquidity
         expr: tovana_unaffordable_withdrawals > 0
         for: 10m

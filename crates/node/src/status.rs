@@ -37,6 +37,9 @@ pub struct NodeStatus {
     pub import_lag_blocks: u32,
     /// Final base blocks that this node's settlement has not executed.
     pub settlement_lag_blocks: u32,
+    /// Of the limit at which receipts stop. Above 62, nodes ration operations.
+    #[serde(default)]
+    pub unsettled_data_percent: u64,
     /// For a watcher that must renew its lease, as of the last final block that it has read.
     pub lease_remaining_blocks: Option<u32>,
     /// Set while forced progress needs a seal that is due.
@@ -148,6 +151,7 @@ impl Context {
             settlement_lag_blocks: heights
                 .finalized
                 .count_blocks_since(self.settlement.get_view().height),
+            unsettled_data_percent: replica.unsettled_data_percent,
             lease_remaining_blocks: count_remaining_lease_blocks(self),
             awaited_seal: self.find_awaited_seal(),
             base_balance: coins.balance.to_protocol(),

@@ -30,7 +30,8 @@ pub enum SubmitError {
     #[error("the mempool is full")]
     Overloaded,
     #[error(
-        "unsettled data is near its limit, and the sender has used its share of this base block"
+        "the network's unsettled data is near its limit, so each base block admits fewer \
+         operations, and the busiest senders are refused first; try again after the next one"
     )]
     Throttled,
     #[error("this node is catching up with the side chain, or reaches no quorum")]

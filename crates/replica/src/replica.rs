@@ -18,7 +18,7 @@ use tovana_protocol::{
 
 use crate::chain::Chain;
 use crate::consensus::Participation;
-use crate::mempool::Submission;
+use crate::mempool::{Submission, UnsettledData};
 use crate::runtime;
 use crate::sync::Peers;
 use crate::tasks::{FailureSignal, Tasks};
@@ -176,6 +176,11 @@ impl Replica {
     /// Whether the replica has committed no block for `duration`, or since it started.
     pub fn is_stalled(&self, duration: Duration) -> bool {
         self.get_view().commit_time.elapsed() >= duration
+    }
+
+    /// Returns the unsettled data as a percentage of the limit at which receipts stop.
+    pub fn compute_unsettled_percent(&self) -> u64 {
+        UnsettledData::from_view(&self.get_view(), &self.chain.genesis.parameters).compute_percent()
     }
 
     /// Whether the replica cannot answer history queries, because it rebuilds its index.

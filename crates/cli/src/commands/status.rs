@@ -79,6 +79,8 @@ fn format_summary(status: &NodeStatus) -> String {
         let reason = seal.delay_reason.as_deref().unwrap_or("this node's seal is not final yet");
         format!("exits need one by base height {}: {reason}", seal.deadline)
     });
+    let unsettled =
+        format!("{}% of the limit (rationing starts above 62%)", status.unsettled_data_percent);
     format_rows([
         ("ready", Some(readiness)),
         ("address", Some(status.address.to_string())),
@@ -94,6 +96,7 @@ fn format_summary(status: &NodeStatus) -> String {
         ("seal", seal),
         ("side height", Some(status.side_height.to_string())),
         ("side balance", Some(status.side_balance.to_string())),
+        ("unsettled", Some(unsettled)),
         ("base height", Some(base_height)),
         ("base balance", Some(base_balance)),
         ("pending", Some(format!("{} base transactions", status.pending_transaction_count))),

@@ -134,6 +134,7 @@ pub struct ReplicaStatus {
     pub withdrawal_count: u64,
     /// Of the node's own account.
     pub balance: Amount,
+    pub unsettled_data_percent: u64,
     /// These four are those of [`tovana_replica::Replica`], and false while it does not answer.
     pub is_synced: bool,
     pub is_current: bool,

@@ -132,6 +132,7 @@ fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
         vault_total: view.state.get_totals().vaults,
         withdrawal_count: count_withdrawals(&view.state),
         balance: view.state.get_account(&context.address).balance,
+        unsettled_data_percent: replica.compute_unsettled_percent(),
         is_synced,
         is_current,
         is_voting,

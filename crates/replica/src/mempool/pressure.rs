@@ -51,6 +51,11 @@ impl UnsettledData {
         }
     }
 
+    /// Rationing starts above 62, and all receipts stop at 100.
+    pub fn compute_percent(&self) -> u64 {
+        self.unsettled_bytes / (self.limit_bytes / 100).max(1)
+    }
+
     fn get_reserve_bytes(&self) -> u64 {
         self.limit_bytes / 8 * 3
     }
