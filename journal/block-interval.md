@@ -1,5 +1,7 @@
 # The time between blocks
 
+[slow-voters.md](slow-voters.md) has the rule that replaced this one.
+
 ## Problem
 
 A transfer waits for the next block: half an interval on average, and a whole one at the 99th percentile. At

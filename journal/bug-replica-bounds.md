@@ -15,11 +15,11 @@ A model that did not write the code found these by reading. None was shown on se
 | Strangers could hold all 64 snapshot downloads. | A download is charged to the port's byte budget. | `one_source_cannot_hold_every_snapshot_download` |
 | A faulty leader's manifests and shards expanded to blocks that the byte limit did not count. | The cache keeps 128 MiB of blocks, those of the current view first, and rebuilds four at a time. | `blocks_of_other_views_are_bounded_and_evict_none_of_the_current_view` |
 | A leader dropped a forwarded operation whose nonce a failing one held, so its owners objected to that leader. | A verified operation evicts one of its nonce that fails on the finalized state. One that still waits for an earlier nonce stays. | `a_forwarded_transfer_replaces_a_failing_one_with_its_nonce`, `a_failing_operation_keeps_no_forwarded_one_from_the_leader` |
+| Only a leader limited a block's execution time. | A voter notarizes no block above its own `max_block_operations`, so operators must raise that together. Costly operations can still make one slow block, and its leader is then [excluded](slow-voters.md). | `a_faulty_leader_causes_no_more_execution_than_an_honest_one`, `a_block_that_takes_far_longer_than_the_others_penalizes_its_leader` |
 
 These remain. Each test is marked as expected to fail.
 
 | Fault | Why it is open | Test |
 |---|---|---|
 | A faulty quorum's commit above 256 MiB cannot be downloaded. | A commit is executed and stored whole. With paging alone, that quorum could make a watcher buffer 48 GB. Storing pages early would race with the commits of consensus, and the quorum could still withhold them. | `a_watcher_downloads_a_commit_of_over_256_mib` |
-| Only a leader limits a block's execution time. | A verdict must be the same everywhere, so the limit needs a cost for each operation, as a rule of the ledger. Refusing to notarize above the voter's own `max_block_operations` passed the test, but would refuse honest leaders with a higher setting. | `a_faulty_leader_causes_no_more_execution_than_an_honest_one` |
 | If the base ledger's spill file fails, an evicted package can miss its block. | No eviction order is safe, because bids can be withdrawn. | `every_evicted_package_confirms_if_the_spill_file_fails` |

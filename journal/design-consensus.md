@@ -1,6 +1,8 @@
 # Design notes: consensus and the mempool
 
 As built at `0f7965b`, in `crates/replica`. [The manual](../docs/consensus.md) has the limits for clients, tuning and metrics.
+[Exclusions](leader-exclusions.md) have since replaced suspensions, [the voters' speed](slow-voters.md) sets the pace and the timeouts, and
+[connections and epochs](pauses.md) recover sooner.
 
 ## Blocks
 

@@ -208,7 +208,7 @@ schedule does. `crates/simulation` is the runner.
 | Settlement | A quorum that works, stops, withholds and forges; conflicting operations on both routes; demands, posts and Claims within a block of their deadlines | The settled log equals an independent model's. Both ledgers reach settlement's verdicts, and equal roots, also after a rollback. Balances add up. A posted operation is imported in time. Forced progress overtakes no receipt that was checkpointed in time. |
 | Ledger | Honest, dishonest and corrupted operations and transactions | A failure changes nothing. The totals equal the records and the unspent vaults. A replay gives the same root. |
 | Presigning | Lost, late and replayed messages; crashes; old and empty disks; a lying operator | No nonce repeats, no index is signed twice, and every deposit is certified in the end. |
-| Pacemaker | 4 to 16 operators, a third of them faulty; delays, missed terms and restarts, then a stable network | Fewer than half are suspended. After 52 turns every correct leader completes its terms. |
+| Pacemaker | 4 to 16 operators, a third of them faulty; delays, missed terms and restarts, then a stable network | At most a third are excluded, and every voter accepts a correct leader's changes. After 52 turns every correct leader completes its terms. |
 | Crashed leaders | The same committees with a third down, under overload and then on a fast network | Skipping a crashed leader costs no timeout, and the timeouts fall again. |
 | Mempool | Clients, peers and blocks that compete for nonces | Each submission gets one true outcome. Only identical bytes skip a signature check. |
 | Consensus journal | Appends, syncs, file reuse, and power losses that tear any unsynced sector | A restart returns a prefix that holds every synced record. |

@@ -1,6 +1,6 @@
 # Timeouts that follow the load, and skipping bad leaders
 
-The rules here are those of the first release. [objections-and-suspensions.md](objections-and-suspensions.md) has today's.
+The rules here are those of the first release. [objections-and-suspensions.md](objections-and-suspensions.md) has the next, and [leader-exclusions.md](leader-exclusions.md) today's.
 
 ## Problem
 

@@ -1,6 +1,7 @@
 # Ending a bad leader's term
 
-This follows [leader-timeouts.md](leader-timeouts.md), which explains how the engine's clock is adjusted.
+This follows [leader-timeouts.md](leader-timeouts.md), which explains how the engine's clock is adjusted. [Exclusions](leader-exclusions.md) have since replaced
+suspensions and trials.
 
 ## Problem
 

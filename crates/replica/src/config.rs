@@ -54,7 +54,7 @@ pub struct ConsensusConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The least time between two blocks. A busy leader waits up to 60 ms, if that is longer.
+    /// The least time between two blocks. A leader waits longer while the voters are slow.
     pub block_interval_ms: u64,
     /// The time after which a leader proposes an empty block.
     pub idle_interval_ms: u64,
@@ -62,6 +62,7 @@ pub struct Tuning {
     pub proposal_timeout_ms: u64,
     /// The time for which a leader may leave waiting operations out of its blocks.
     pub operation_timeout_ms: u64,
+    /// The most operations in a block that this node proposes, or votes for.
     pub max_block_operations: usize,
     /// A block of this size goes out in erasure-coded shards, which adds a network hop.
     pub min_coded_block_bytes: usize,

@@ -13,7 +13,6 @@ use super::block::{ConsensusContext, MAX_BLOCK_BYTES};
 use super::blocks::BlockId;
 use super::convert::to_address;
 use super::leaders::Leaders;
-use super::pacing::Pacer;
 use super::speculation::{Executed, Speculation, has_operations};
 use super::{Block, Interceptor};
 use crate::chain::Chain;
@@ -41,7 +40,6 @@ pub struct Application {
     pub chain: Arc<Chain>,
     pub speculation: Arc<Speculation>,
     pub interceptor: Arc<dyn Interceptor>,
-    pub pacer: Pacer,
     /// What this leader's last block had no room for, and the log root after that block.
     pub leftover: Mutex<Option<(Digest, Candidates)>>,
 }
@@ -60,7 +58,7 @@ impl Application {
             0 => None,
             _ => self.speculation.blocks.fetch_briefly(parent_id).await,
         };
-        let (timestamp_ms, (state, segments)) = self.wait_for_body(&parent, start).await?;
+        let (timestamp_ms, (state, segments)) = self.wait_for_body(&parent, start, leaders).await?;
         let parent_state = parent.get_commitment().await;
         let Some(exclusions) = leaders.propose_exclusions(context.view(), parent_block.as_deref())
         else {
@@ -87,12 +85,13 @@ impl Application {
         Ok(self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await)
     }
 
-    /// Paces blocks: operations wait for the pacer's interval, imports alone for twice that, and
+    /// Paces blocks: operations wait for the pacemaker's interval, imports alone for twice that, and
     /// an empty block for `idle_interval_ms`. Returns the block's timestamp too.
     async fn wait_for_body(
         &self,
         parent: &Executed,
         start: Instant,
+        leaders: &Leaders,
     ) -> Result<(u64, Body), StoreError> {
         let tuning = &self.chain.tuning;
         let parent_age_ms = get_unix_time_ms().saturating_sub(parent.header.timestamp_ms);
@@ -101,14 +100,11 @@ impl Application {
                 Instant::now() + Duration::from_millis(interval_ms.saturating_sub(parent_age_ms));
             deadline.min(start + Duration::from_millis(tuning.idle_interval_ms))
         };
-        let interval_ms = self.pacer.get_interval().as_millis() as u64;
+        let paced_ms = leaders.pacemaker.lock().get_block_interval().as_millis() as u64;
+        let interval_ms = paced_ms.max(tuning.block_interval_ms);
         let operation_deadline = get_deadline(interval_ms);
         let import_deadline = get_deadline(2 * interval_ms);
         let idle_deadline = get_deadline(tuning.idle_interval_ms);
-        if parent.header.view == 0 {
-            // Peers drop the messages of an epoch until they have entered it.
-            runtime::sleep_until(start + Duration::from_millis(tuning.idle_interval_ms)).await;
-        }
         runtime::sleep_until(operation_deadline).await;
 
         let mut insertions = self.chain.mempool.watch_insertions();

@@ -22,7 +22,7 @@ use super::broadcast::Broadcaster;
 use super::convert::to_consensus_digest;
 use super::duplicates::DuplicateDetector;
 use super::leaders::Leaders;
-use crate::runtime::{self, Instant};
+use crate::runtime;
 use crate::tasks::FailureSignal;
 
 /// A block further above the head executes only when its verdict or its commit needs that. Each early
@@ -89,17 +89,21 @@ impl Automaton {
         if !self.application.is_fresh(&block) {
             return None;
         }
+        if block.count_operations() > self.application.chain.tuning.max_block_operations {
+            let (view, operation_count) = (id.view, block.count_operations());
+            tracing::warn!(view, operation_count, "refusing a proposal above max_block_operations");
+            self.application.chain.metrics.refused_blocks.inc();
+            return Some(false);
+        }
         let parent = self.blocks.get_block(BlockId::from_parent(&block.header));
         let is_valid = block.get_context() == context
             && self.leaders.verify_exclusions(&block, parent.as_deref()).await;
         tracing::debug!(view = id.view, is_valid, "received a block");
         let head_height = self.application.chain.get_view().header.height;
         if is_valid && block.header.height.0.saturating_sub(head_height.0) <= MAX_EARLY_BLOCKS {
-            let start = Instant::now();
             runtime::spawn(async move {
                 let executed = self.application.speculation.execute_ancestry(id).await;
                 if self.failure.check(executed).flatten().is_some() {
-                    self.application.pacer.record_execution(start.elapsed());
                     tracing::debug!(view = id.view, "executed a block");
                     self.application.speculation.publish_ancestry(id).await;
                 }

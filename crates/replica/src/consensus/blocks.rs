@@ -14,7 +14,7 @@ use commonware_codec::{DecodeExt, Encode, EncodeSize};
 use commonware_consensus::types::View;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
-use commonware_p2p::utils::mux::{SubReceiver, SubSender};
+use commonware_p2p::utils::mux::SubSender;
 use commonware_p2p::{Recipients, Sender as _};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -23,6 +23,7 @@ use tovana_protocol::{Digest, Header, decode, encode};
 
 use super::Block;
 use super::broadcast::Broadcaster;
+use super::channels::ChannelReceiver;
 use super::inbox::Inbox;
 use super::journal::{Journal, Record, RecordKind};
 use super::network::Sender;
@@ -32,7 +33,8 @@ use crate::runtime::{self, Instant};
 
 /// The broadcast is usually just about to arrive.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(40);
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(320);
+/// Each answer is the whole block, so frequent requests would divide a slow link among the copies.
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(1_280);
 const BRIEF_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 const PEERS_PER_REQUEST: usize = 2;
 /// The backlog is the stored blocks between the head and the last finalization. A quorum does not
@@ -183,7 +185,7 @@ impl BlockStore {
         runtime::timeout(BRIEF_FETCH_TIMEOUT, self.fetch_block(id)).await.ok()
     }
 
-    pub async fn serve_peers(&self, receiver: SubReceiver<PublicKey>) {
+    pub async fn serve_peers(&self, receiver: ChannelReceiver) {
         let mut inbox = Inbox::new(receiver);
         while let Some((peer, bytes)) = inbox.receive_message().await {
             match decode(bytes.as_ref()) {

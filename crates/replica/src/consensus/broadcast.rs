@@ -18,13 +18,14 @@ use commonware_codec::{DecodeExt, Encode, EncodeSize};
 use commonware_consensus::types::View;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::utils::mux::{SubReceiver, SubSender};
+use commonware_p2p::utils::mux::SubSender;
 use commonware_p2p::{Recipients, Sender as _};
 use commonware_utils::ordered::Quorum;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tovana_protocol::{Digest, decode, encode};
 
+use super::channels::ChannelReceiver;
 use super::convert::to_address;
 use super::exclusions::count_tolerated_faults;
 use super::inbox::Inbox;
@@ -46,6 +47,8 @@ const MAX_MESSAGES_PER_VIEW: usize = 4;
 const MAX_FAULTY_BYTES: usize = 416 << 20;
 /// Manifests and shards expand, so the decoded blocks have a limit of their own. Four views fit.
 const MAX_DECODED_BYTES: usize = 4 * MAX_MESSAGES_PER_VIEW * MAX_BLOCK_BYTES;
+/// A block of this size is decoded faster than two thread switches.
+const MAX_INLINE_BYTES: usize = 32 * 1024;
 const MAX_CONCURRENT_REBUILDS: usize = 4;
 /// A batch took a shorter path than the manifest that names it, so it is rarely later.
 const BATCH_TIMEOUT: Duration = Duration::from_millis(40);
@@ -129,7 +132,7 @@ impl Broadcaster {
         }
     }
 
-    pub async fn receive_messages(self, receiver: SubReceiver<PublicKey>) {
+    pub async fn receive_messages(self, receiver: ChannelReceiver) {
         let mut inbox = Inbox::new(receiver);
         while let Some((peer, bytes)) = inbox.receive_message().await {
             let Ok(Message { view, content }) = decode(bytes.as_ref()) else { continue };
@@ -150,9 +153,13 @@ impl Broadcaster {
         let this = self.clone();
         match content {
             Content::Block(encoded) if self.is_leader(&peer, view) => {
-                runtime::spawn_blocking(move || {
-                    this.insert_block(view, Block::decode(encoded).ok())
-                });
+                let is_small = encoded.len() <= MAX_INLINE_BYTES;
+                let insert = move || this.insert_block(view, Block::decode(encoded).ok());
+                if is_small {
+                    insert()
+                } else {
+                    runtime::spawn_blocking(insert);
+                }
             }
             Content::Manifest(manifest) if self.is_leader(&peer, view) => {
                 runtime::spawn(this.accept_manifest(peer, view, *manifest));

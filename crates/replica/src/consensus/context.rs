@@ -178,11 +178,11 @@ impl Network for Context {
     type Listener = runtime::Listener;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        runtime::bind(&self.inner, socket).await
+        runtime::bind(socket).await
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        runtime::dial(&self.inner, socket).await
+        runtime::dial(socket).await
     }
 }
 

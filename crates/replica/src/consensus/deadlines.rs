@@ -17,26 +17,25 @@ use commonware_utils::ordered::Quorum;
 use tovana_protocol::{decode, encode};
 
 use super::Operator;
-use super::exclusions::OperatorSet;
+use super::channels::Channel;
 use super::leaders::Leaders;
-use super::network::Channel;
-use super::pacemaker::{HEARTBEAT_INTERVAL, MAX_LISTED_OBJECTIONS};
+use super::pacemaker::{HEARTBEAT_INTERVAL, MAX_LISTED_OBJECTIONS, Report};
 use super::speculation::Speculation;
 use crate::chain::Chain;
 use crate::mempool::has_executable;
 use crate::runtime::{self, Instant};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// Firing the timeout again repeats the nullify vote. The engine's own retries slow down with its
 /// clock, so they could come half a minute after a partition has healed.
-const RETRY_INTERVAL: Duration = Duration::from_millis(800);
+const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_OBJECTION_BYTES: usize = size_of::<u32>() + MAX_LISTED_OBJECTIONS * size_of::<u64>();
 /// Fills the list of objections, because earlier releases ignore only what follows a full list.
 const NO_TERM: u64 = u64::MAX;
 
 /// Exchanges objections, and fires the engine's timeout in each view of a term that is over.
 pub async fn enforce_deadlines(
-    Operator { chain, participation, .. }: &Operator,
+    Operator { chain, participation, online_operators, .. }: &Operator,
     leaders: &Leaders,
     speculation: &Speculation,
     (mut sender, mut receiver): Channel,
@@ -44,6 +43,7 @@ pub async fn enforce_deadlines(
     let mut views = leaders.current_view.subscribe();
     let [mut check_time, mut heartbeat_time] = [Instant::now(); 2];
     let (mut sent, mut last_expiry) = (None, None);
+    check_leader(chain, leaders, speculation);
     loop {
         runtime::select! {
             Ok((peer, bytes)) = receiver.recv() => drop(record_heartbeat(leaders, &peer, bytes.as_ref())),
@@ -52,14 +52,15 @@ pub async fn enforce_deadlines(
                 check_time = Instant::now() + CHECK_INTERVAL;
                 check_leader(chain, leaders, speculation);
             }
-            () = runtime::sleep_until(heartbeat_time) => {
-                heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
-                sent = None;
-                leaders.set_sync_duration(participation.get_sync_duration());
-                let excluded = leaders.pacemaker.lock().schedule.get_final_exclusions().get_target();
-                chain.metrics.excluded_leader_count.set(excluded.list_members().count() as i64);
-                chain.metrics.is_voting.set(participation.is_voting(chain).into());
-            }
+        }
+        if Instant::now() >= heartbeat_time {
+            heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
+            sent = None;
+            *online_operators.lock() = Some(leaders.list_online());
+            leaders.set_sync_duration(participation.get_sync_duration());
+            let excluded = leaders.pacemaker.lock().schedule.get_final_exclusions().get_target();
+            chain.metrics.excluded_leader_count.set(excluded.list_members().count() as i64);
+            chain.metrics.is_voting.set(participation.is_voting(chain).into());
         }
         // The view changes only under this lock, so the next leader's term cannot end by mistake.
         let pacemaker = leaders.pacemaker.lock();
@@ -70,22 +71,26 @@ pub async fn enforce_deadlines(
             last_expiry = Some((view, Instant::now()));
             leaders.clock.set_expired(true);
         }
-        let suspects = pacemaker.list_suspects();
+        let report = pacemaker.build_report(Instant::now());
         drop(pacemaker);
-        let is_new = |(sent_terms, sent_suspects): &(Vec<u64>, OperatorSet)| {
-            !sent_terms.ends_with(&terms) || *sent_suspects != suspects
+        let is_new = |(sent_terms, sent_report): &(Vec<u64>, Report)| {
+            !sent_terms.ends_with(&terms) || *sent_report != report
         };
         if sent.as_ref().is_none_or(is_new) {
-            sender.send(Recipients::All, encode_heartbeat(terms.clone(), suspects), true);
-            sent = Some((terms, suspects));
+            sender.send(Recipients::All, encode_heartbeat(terms.clone(), report), true);
+            sent = Some((terms, report));
         }
     }
 }
 
 fn check_leader(chain: &Chain, leaders: &Leaders, speculation: &Speculation) {
     let now = Instant::now();
-    leaders.pacemaker.lock().detect_offline_operators(now);
-    let deadline = leaders.pacemaker.lock().check_deadline(now);
+    let head_view = chain.get_view().get_head_in_epoch().map_or(0, |head| head.header.view);
+    let mut pacemaker = leaders.pacemaker.lock();
+    pacemaker.record_head(head_view, now);
+    pacemaker.detect_offline_operators(now);
+    let deadline = pacemaker.check_deadline(now);
+    drop(pacemaker);
     let is_stalled = (deadline.waiting_limit)
         .is_some_and(|limit| has_executable(chain, chain.mempool.list_owned(), ..limit));
     let has_omitted = (deadline.unproposed_range)
@@ -96,23 +101,23 @@ fn check_leader(chain: &Chain, leaders: &Leaders, speculation: &Speculation) {
     }
 }
 
-fn encode_heartbeat(mut terms: Vec<u64>, suspects: OperatorSet) -> Vec<u8> {
+fn encode_heartbeat(mut terms: Vec<u64>, report: Report) -> Vec<u8> {
     terms.resize(MAX_LISTED_OBJECTIONS, NO_TERM);
-    encode(&(terms, suspects))
+    encode(&(terms, report))
 }
 
-/// A heartbeat of an earlier release has no suspects.
-fn decode_heartbeat(bytes: &[u8]) -> Option<(Vec<u64>, Option<OperatorSet>)> {
+/// A heartbeat of an earlier release has no report.
+fn decode_heartbeat(bytes: &[u8]) -> Option<(Vec<u64>, Option<Report>)> {
     let (terms, mut rest) = bytes.split_at(bytes.len().min(MAX_OBJECTION_BYTES));
-    Some((decode(terms).ok()?, OperatorSet::deserialize(&mut rest).ok()))
+    Some((decode(terms).ok()?, Report::deserialize(&mut rest).ok()))
 }
 
 fn record_heartbeat(leaders: &Leaders, peer: &PublicKey, bytes: &[u8]) -> Option<()> {
     let operator = leaders.scheme.participants().index(peer)?.get() as usize;
-    let ((terms, suspects), now) = (decode_heartbeat(bytes)?, Instant::now());
+    let ((terms, report), now) = (decode_heartbeat(bytes)?, Instant::now());
     let mut pacemaker = leaders.pacemaker.lock();
     pacemaker.record_heartbeat(operator, &terms, now);
-    pacemaker.record_suspects(operator, suspects?, now);
+    pacemaker.record_report(operator, report?, now);
     Some(())
 }
 
@@ -139,10 +144,10 @@ mod tests {
     #[test]
     fn heartbeats_are_compatible_with_releases_that_list_no_suspects() {
         assert_eq!(decode_heartbeat(&encode(&vec![7_u64])), Some((vec![7], None)));
-        let suspects = OperatorSet::from_iter([2, 63]);
-        let encoded = encode_heartbeat(vec![7], suspects);
+        let report = Report { suspects: [2, 63].into_iter().collect(), is_lagging: true };
+        let encoded = encode_heartbeat(vec![7], report);
         let terms: Vec<u64> = decode(&encoded[..MAX_OBJECTION_BYTES]).unwrap();
         assert_eq!(terms[..2], [7, NO_TERM]);
-        assert_eq!(decode_heartbeat(&encoded), Some((terms, Some(suspects))));
+        assert_eq!(decode_heartbeat(&encoded), Some((terms, Some(report))));
     }
 }

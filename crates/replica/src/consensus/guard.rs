@@ -32,6 +32,9 @@ use crate::runtime::{self, Instant};
 /// it opens, and one for the first proposal of the next.
 const MARGIN_TERMS: u64 = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// It doubles after each round without a quorum, because a new connection takes three round trips.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_REPORT_TIMEOUT: Duration = Duration::from_secs(4);
 const STALL_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Operators whose journals are up to date go first, and are usually enough.
 const BEHIND_STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -108,11 +111,20 @@ async fn collect_evidence(operator: &Operator, view: &View, scheme: &Scheme) -> 
     let own_index = scheme.me().map_or(0, |membership| membership.index().get());
     let mut others = view.committee.get_operators().to_vec();
     others.retain(|address| *address != operator.address);
+    let mut timeout = FIRST_REPORT_TIMEOUT;
     loop {
-        let mut reports = operator.peers.fetch_vote_reports(&others, own_index).await;
+        let mut reports = operator.peers.fetch_vote_reports(&others, own_index, timeout).await;
         // A peer in a later epoch has forgotten this one. The chain will follow it there.
         reports.retain(|report| report.epoch <= view.epoch);
         if reports.len() + 1 < view.committee.get_quorum() {
+            if timeout < MAX_REPORT_TIMEOUT {
+                tracing::info!(
+                    report_count = reports.len(),
+                    ?timeout,
+                    "waiting for a quorum of vote reports"
+                );
+                timeout *= 2;
+            }
             runtime::sleep(POLL_INTERVAL).await;
             continue;
         }

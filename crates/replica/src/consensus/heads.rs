@@ -8,18 +8,18 @@ use std::sync::Arc;
 
 use commonware_codec::Encode;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::utils::mux::SubReceiver;
 use commonware_p2p::{Message, Receiver};
 use tokio::sync::watch;
 
 use super::activity::Certificate;
+use super::channels::ChannelReceiver;
 use super::convert::to_finalization;
 use crate::View;
 use crate::runtime;
 
 /// The certificates of peers, and that of each head as a message from this operator.
 pub struct CertificateReceiver {
-    pub peers: SubReceiver<PublicKey>,
+    pub peers: ChannelReceiver,
     pub heads: watch::Receiver<Arc<View>>,
     pub own_key: PublicKey,
     pub epoch: u64,
@@ -35,7 +35,7 @@ impl CertificateReceiver {
 }
 
 impl Receiver for CertificateReceiver {
-    type Error = <SubReceiver<PublicKey> as Receiver>::Error;
+    type Error = <ChannelReceiver as Receiver>::Error;
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {

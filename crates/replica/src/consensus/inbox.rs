@@ -85,7 +85,7 @@ impl FairQueue {
     }
 }
 
-fn count_bytes(message: &IoBuf) -> u64 {
+pub fn count_bytes(message: &IoBuf) -> u64 {
     MESSAGE_OVERHEAD_BYTES + message.len() as u64
 }
 

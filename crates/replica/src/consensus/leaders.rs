@@ -156,6 +156,17 @@ impl Leaders {
             Activity::Certification(notarization) => Some(notarization.proposal.payload),
             Activity::Finalization(finalization) => Some(finalization.proposal.payload),
             Activity::Nullification(_) => None,
+            Activity::Notarization(notarization) => {
+                let block = blocks.get_block(BlockId::new(view, notarization.proposal.payload));
+                let has_operations = block.is_some_and(|block| block.count_operations() > 0);
+                let mut pacemaker = self.pacemaker.lock();
+                return pacemaker.record_notarization(
+                    view.get(),
+                    get_term(view),
+                    has_operations,
+                    now,
+                );
+            }
             Activity::Nullify(vote) => {
                 let voter = vote.signer().get() as usize;
                 return self.pacemaker.lock().record_objection(get_term(view), voter);
@@ -181,7 +192,7 @@ impl Leaders {
             None => pacemaker.record_nullification(get_term(view), now),
         }
         if let Activity::Finalization(_) = activity {
-            pacemaker.record_finalization(now);
+            pacemaker.record_finalization(view.get(), get_term(view), now);
         }
         pacemaker.enter_term(get_term(next_view), now);
         self.clock.set_slowdown(pacemaker.get_slowdown());
@@ -213,6 +224,21 @@ impl Leaders {
             .filter(|leader| Some(*leader) != own_index)
             .filter_map(|leader| self.scheme.participants().key(leader).cloned())
             .collect()
+    }
+
+    pub fn list_online(&self) -> Vec<PublicKey> {
+        let (pacemaker, keys) = (self.pacemaker.lock(), self.scheme.participants().iter());
+        let online = keys.enumerate().filter(|(operator, _)| !pacemaker.is_offline(*operator));
+        online.map(|(_, key)| key.clone()).collect()
+    }
+
+    /// A dead operator would otherwise cost a timeout in each new epoch, and so would a new member
+    /// that has not started its engine.
+    pub fn presume_offline_except(&self, online: &[PublicKey]) {
+        let keys = self.scheme.participants().iter().enumerate();
+        for (operator, _) in keys.filter(|(_, key)| !online.contains(key)) {
+            self.pacemaker.lock().presume_offline(operator);
+        }
     }
 
     pub fn trusts_predecessor(&self, view: View) -> bool {

@@ -13,6 +13,7 @@ mod block;
 mod blocks;
 mod broadcast;
 mod certificates;
+mod channels;
 mod clock;
 mod context;
 mod convert;
@@ -33,7 +34,6 @@ mod leaders;
 mod manifest;
 mod network;
 mod pacemaker;
-mod pacing;
 mod participation;
 mod recovery;
 mod schedule;
@@ -49,11 +49,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use commonware_consensus::simplex;
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::Supervisor;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tovana_protocol::{Address, Committee, NetworkId, SecretKey, get_consensus_namespace};
 
 pub use self::block::{Block, MAX_BLOCK_BYTES};
+use self::channels::Channels;
 use self::context::Context;
 use self::convert::{to_private_key, to_public_key};
 pub use self::equivocations::EquivocationLog;
@@ -81,6 +84,8 @@ pub struct Operator {
     key: SecretKey,
     address: Address,
     interceptor: Arc<dyn Interceptor>,
+    /// Those that were online at the end of this process's previous session.
+    online_operators: Mutex<Option<Vec<PublicKey>>>,
 }
 
 /// Runs until `cancellation`. It needs a thread of its own.
@@ -95,7 +100,16 @@ pub async fn run_operator(
     let (thread_count, fallback_directory) = (chain.tuning.consensus_threads, directory.clone());
     let interceptor = interceptor.unwrap_or_else(|| Arc::new(interceptor::Honest));
     let address = key.get_address();
-    let operator = Operator { chain, peers, participation, failure, key, address, interceptor };
+    let operator = Operator {
+        chain,
+        peers,
+        participation,
+        failure,
+        key,
+        address,
+        interceptor,
+        online_operators: None.into(),
+    };
     let run_in_context = move |context| async move {
         let context = Context::new(context);
         let operator = Arc::new(operator);
@@ -176,32 +190,41 @@ impl Operator {
     ) -> Result<(), Failure> {
         // A process that has seen the cluster in an epoch cannot have voted in a later one.
         let mut is_cleared = false;
+        let mut next_channels: Option<Channels> = None;
         loop {
             let view = self.chain.get_view();
             let epoch = view.epoch;
             let epoch_end = self.chain.wait_for_view(|next| next.epoch > epoch);
             self.remove_old_journals(directory)?;
+            let early_channels = next_channels.take().filter(|it| is_cleared && it.epoch == epoch);
             let Some(scheme) = build_scheme(&self.chain.network_id, &view.committee, &self.key)
             else {
-                drop(view);
+                drop((view, early_channels));
                 self.participation.has_recovered_journal.store(true, Ordering::Relaxed);
                 epoch_end.await;
                 continue;
             };
             let context = context.child("epoch").with_attribute("epoch", view.epoch);
             let storage = Storage::open(self, directory, view.epoch).await?;
+            let next_channels = next_channels.insert(network.open_channels(epoch + 1).await?);
             let participate = async {
                 if !is_cleared {
                     self.recover_journal(&context, &view, &scheme, &storage).await?;
                     is_cleared = true;
                 }
                 self.set_engine_running(true);
-                session::run_session(&context, self, &mut network, view, scheme, storage).await
+                let channels = match early_channels {
+                    Some(channels) => channels,
+                    None => network.open_channels(epoch).await?,
+                };
+                session::run_session(&context, self, (&network, channels), view, scheme, storage)
+                    .await
             };
             runtime::select! {
                 biased;
                 _ = epoch_end => self.set_engine_running(false),
                 result = participate => result?,
+                never = next_channels.buffer_messages() => never,
             }
         }
     }

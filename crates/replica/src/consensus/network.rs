@@ -7,7 +7,7 @@ use std::time::Duration;
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::authenticated::lookup::{self, Oracle};
-use commonware_p2p::utils::mux::{self, MuxHandle, Muxer, SubReceiver, SubSender};
+use commonware_p2p::utils::mux::{self, MuxHandle, Muxer};
 use commonware_p2p::{AddressableManager, AddressableTrackedPeers};
 use commonware_runtime::{Quota, Spawner, Supervisor};
 use commonware_stream::cups::{self, Cups};
@@ -18,6 +18,7 @@ use rand::RngExt as _;
 use tovana_protocol::{MAX_OPERATORS, get_consensus_namespace};
 
 use super::block::MAX_BLOCK_BYTES;
+use super::channels::{ChannelReceiver, Channels};
 use super::context::Context;
 use super::convert::{to_address, to_private_key, to_public_key};
 use super::handshake::SystemClockHandshake;
@@ -36,22 +37,11 @@ const MUTUAL_DIALING_TIME: Duration = Duration::from_millis(600);
 const MUTUAL_DIALING_PERIOD: Duration = Duration::from_secs(10);
 
 pub type Sender = lookup::Sender<PublicKey, Context>;
-pub type Channel = (SubSender<Sender>, SubReceiver<PublicKey>);
 
 pub struct Network {
     pub oracle: Oracle<PublicKey>,
     pub operations: Sender,
     multiplexers: [MuxHandle<Sender>; 6],
-}
-
-/// The channels of one epoch. The engine blocks a peer that sends it another epoch's message.
-pub struct Channels {
-    pub votes: Channel,
-    pub certificates: Channel,
-    pub certificate_requests: Channel,
-    pub blocks: Channel,
-    pub block_requests: Channel,
-    pub objections: Channel,
 }
 
 impl Network {
@@ -80,9 +70,12 @@ impl Network {
     pub async fn open_channels(&mut self, epoch: u64) -> Result<Channels, Failure> {
         let mut open = async |index: usize| {
             let channel = self.multiplexers[index].register(epoch).await;
-            channel.map_err(|error| Failure::Task { task: "p2p", reason: error.to_string() })
+            channel
+                .map(|(sender, receiver)| (sender, ChannelReceiver::new(receiver)))
+                .map_err(|error| Failure::Task { task: "p2p", reason: error.to_string() })
         };
         Ok(Channels {
+            epoch,
             votes: open(0).await?,
             certificates: open(1).await?,
             certificate_requests: open(2).await?,

@@ -1,7 +1,6 @@
 //! Tokio, threads and the operating system.
 
 use std::io;
-use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::mpsc;
@@ -10,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 pub use commonware_runtime::tokio::Context;
 use commonware_runtime::tokio::{Config, Runner};
-use commonware_runtime::{Error, Handle, Network, Runner as _, SinkOf, Spawner, StreamOf};
+use commonware_runtime::{Handle, Runner as _, Spawner};
 pub use rand::rng as get_rng;
 pub use tokio::task::spawn_blocking;
 use tokio::time::{Sleep, Timeout};
@@ -19,9 +18,8 @@ pub use tokio::{select, spawn};
 pub use tovana_chain::run_blocking;
 pub use tovana_transport::PageReader;
 
-use super::CONNECTION_TIMEOUT;
+pub use super::sockets::{Listener, bind, dial};
 
-pub type Listener = <Context as Network>::Listener;
 pub type Thread = std::thread::JoinHandle<()>;
 
 pub fn read_system_time() -> SystemTime {
@@ -67,8 +65,6 @@ pub async fn run_with_context<F: Future<Output = ()>>(
     let placeholder = tempfile::tempdir_in("/dev/shm").ok();
     let config = Config::new()
         .with_worker_threads(thread_count.get())
-        .with_tcp_nodelay(Some(true))
-        .with_read_write_timeout(CONNECTION_TIMEOUT)
         .with_storage_directory(placeholder.as_ref().map_or(fallback_directory, |it| it.path()));
     Runner::new(config).start(async move |context| {
         drop(placeholder);
@@ -81,17 +77,6 @@ pub fn spawn_actor<F: Future<Output: Send> + Send + 'static>(
     run: impl FnOnce(Context) -> F + Send + 'static,
 ) -> Handle<F::Output> {
     context.spawn(run)
-}
-
-pub async fn bind(context: &Context, address: SocketAddr) -> Result<Listener, Error> {
-    context.bind(address).await
-}
-
-pub async fn dial(
-    context: &Context,
-    address: SocketAddr,
-) -> Result<(SinkOf<Context>, StreamOf<Context>), Error> {
-    context.dial(address).await
 }
 
 pub async fn send_request(request: reqwest::RequestBuilder) -> reqwest::Result<reqwest::Response> {

@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use futures::{Stream, StreamExt as _};
 use rand::seq::SliceRandom;
-use reqwest::{Method, RequestBuilder};
+use reqwest::RequestBuilder;
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tovana_api::route::SUBMIT_BATCH_PATH;
@@ -22,14 +22,17 @@ use crate::mempool::MAX_CARRYOVER_BYTES;
 use crate::runtime::{self, Instant};
 use crate::{Peer, run_blocking};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Longer than a server waits for a new block.
-const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// TCP and TLS take two round trips, and each may take a second.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than a server waits for a new block. The first read includes the connection's setup.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read timeout would count the upload, so an upload has only this one.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// About 70,000,000 accounts.
 const MAX_STREAM_BYTES: usize = 4_000_000_000;
 const MAX_QUEUED_CHUNKS: usize = 16;
 const MIN_BYTES_PER_SECOND: usize = 1_000_000;
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const CARRYOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_REPORT_BYTES: usize = 4_096;
 /// Above a certified header with the votes of the largest committee.
@@ -54,6 +57,7 @@ pub struct Peers {
     clients: MemberClients,
     /// HTTP/2, so that a stream that is closed leaves its connection open for the next one.
     stream_clients: MemberClients,
+    upload_clients: MemberClients,
     pages: runtime::PageReader,
     directory: watch::Receiver<Vec<Peer>>,
     own_address: Address,
@@ -69,19 +73,22 @@ impl Peers {
         let clients = MemberClients::new(|identity| {
             identity.build_client().connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT)
         });
+        let upload_clients = MemberClients::new(|identity| {
+            identity.build_client().connect_timeout(CONNECT_TIMEOUT).timeout(UPLOAD_TIMEOUT)
+        });
         let stream_clients = MemberClients::new(|identity| {
             (identity.build_http2_client())
                 .read_timeout(READ_TIMEOUT)
-                .http2_keep_alive_interval(READ_TIMEOUT)
-                .http2_keep_alive_timeout(READ_TIMEOUT)
+                .http2_keep_alive_interval(KEEP_ALIVE_TIMEOUT)
+                .http2_keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
                 .pool_idle_timeout(None)
         });
         let pages = runtime::PageReader::default();
-        Self { clients, stream_clients, pages, directory, own_address, is_operator }
+        Self { clients, stream_clients, upload_clients, pages, directory, own_address, is_operator }
     }
 
-    fn build_request(&self, method: Method, peer: &Peer, path: &str) -> RequestBuilder {
-        self.clients.get_client(peer.address).request(method, build_url(peer, path))
+    fn build_request(&self, peer: &Peer, path: &str) -> RequestBuilder {
+        self.clients.get_client(peer.address).get(build_url(peer, path))
     }
 
     /// Whether this node has a consensus key.
@@ -121,7 +128,7 @@ impl Peers {
         path: &str,
         query: &impl Serialize,
     ) -> Result<Vec<T>, RequestError> {
-        let request = self.build_request(Method::GET, peer, path).query(query);
+        let request = self.build_request(peer, path).query(query);
         Ok(self.pages.fetch_page(request, MAX_RESPONSE_BYTES).await?)
     }
 
@@ -134,7 +141,7 @@ impl Peers {
         query: &impl Serialize,
         read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
     ) -> Result<T, RequestError> {
-        let request = self.build_request(Method::GET, peer, path).query(query);
+        let request = self.build_request(peer, path).query(query);
         let response = runtime::send_request(request).await?.error_for_status()?;
         let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
         let consume =
@@ -148,13 +155,14 @@ impl Peers {
         &self,
         addresses: &[Address],
         committee_index: u32,
+        timeout: Duration,
     ) -> Vec<VoteReport> {
         let peers = self.list_shuffled();
         let fetch = async |address: &Address| {
             let peer = peers.iter().find(|peer| peer.address == *address)?;
             let query = VoteQuery { committee_index };
-            let request = self.build_request(Method::GET, peer, VOTES_PATH).query(&query);
-            let response = runtime::send_request(request.timeout(REPORT_TIMEOUT)).await.ok()?;
+            let request = self.build_request(peer, VOTES_PATH).query(&query);
+            let response = runtime::send_request(request.timeout(timeout)).await.ok()?;
             decode(&read_body(response.error_for_status().ok()?, MAX_REPORT_BYTES).await.ok()?).ok()
         };
         let requests: Vec<_> = addresses.iter().map(fetch).collect();
@@ -164,7 +172,7 @@ impl Peers {
     /// Returns the operations that `peer` carries over the takeover of `epoch`, if all arrive.
     pub async fn fetch_carryover(&self, peer: &Peer, epoch: u64) -> Option<Vec<Vec<u8>>> {
         let query = EpochQuery { start: epoch };
-        let request = self.build_request(Method::GET, peer, CARRYOVER_PATH).query(&query);
+        let request = self.build_request(peer, CARRYOVER_PATH).query(&query);
         let response = runtime::send_request(request.timeout(CARRYOVER_TIMEOUT)).await.ok()?;
         let body = read_body(response.error_for_status().ok()?, MAX_CARRYOVER_BYTES).await.ok()?;
         run_blocking(move || decode_prefix(&body).ok()).await
@@ -172,7 +180,7 @@ impl Peers {
 
     /// Opens a response that does not end.
     pub async fn subscribe(&self, peer: &Peer, path: &str) -> reqwest::Result<reqwest::Response> {
-        runtime::send_request(self.build_request(Method::GET, peer, path)).await?.error_for_status()
+        runtime::send_request(self.build_request(peer, path)).await?.error_for_status()
     }
 
     /// Opens a route of `address` that [`stream_latest`](super::stream_latest) serves. The stream
@@ -196,7 +204,11 @@ impl Peers {
 
     /// Hands operations to `peer`, without waiting for their receipts.
     pub async fn submit_batch(&self, peer: &Peer, batch: Vec<u8>) -> Result<(), RequestError> {
-        let request = self.build_request(Method::POST, peer, SUBMIT_BATCH_PATH).body(batch);
+        let request = self
+            .upload_clients
+            .get_client(peer.address)
+            .post(build_url(peer, SUBMIT_BATCH_PATH))
+            .body(batch);
         runtime::send_request(request).await?.error_for_status()?;
         Ok(())
     }

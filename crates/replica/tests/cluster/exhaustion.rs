@@ -21,7 +21,7 @@ use tovana_protocol::{
 };
 use tovana_replica::{Block, Interceptor};
 
-use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
+use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::mock_operator::spawn_mock_operator;
 
 const FAULTY_INDEX: usize = 3;
@@ -244,9 +244,7 @@ impl Interceptor for OversizedBlockLeader {
     }
 }
 
-/// The operation count stands in for the execution time, which only leaders limit.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the voters executed a block above max_block_operations")]
 async fn a_faulty_leader_causes_no_more_execution_than_an_honest_one() {
     let mut cluster = Cluster::configure(Parameters::default(), 4).await;
     cluster.tuning.max_block_operations = 16;
@@ -256,7 +254,5 @@ async fn a_faulty_leader_causes_no_more_execution_than_an_honest_one() {
     cluster.start_all().await;
     let is_executed = || cluster.get_replica(0).get_view().header.segment_count > 0;
     wait_until(|| is_executed() || cluster.read_counter(0, "refused_blocks") > 0).await;
-    if is_executed() {
-        fail_as_expected("the voters executed a block above max_block_operations");
-    }
+    assert!(!is_executed(), "the voters executed a block above max_block_operations");
 }

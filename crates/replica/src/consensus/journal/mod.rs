@@ -3,16 +3,20 @@
 //! Appending never waits for the disk. Instead, whatever would reveal a vote of this operator
 //! waits: the vote until a sync covers it and all that came before it, and a certificate behind the
 //! votes that it may contain. So a block costs two syncs, one for each vote, and they merge when
-//! the disk is slow.
+//! the disk is slow. Small records reach the writer's thread with the next vote, so that it wakes
+//! only to sync.
 
 mod files;
 mod gate;
 mod sections;
 
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, io};
+
+use parking_lot::Mutex;
 
 use self::files::Files;
 pub use self::files::{Record, RecordKind};
@@ -22,7 +26,10 @@ use crate::runtime::{self, Instant};
 use crate::tasks::FailureSignal;
 
 /// Past this, callers block until the disk catches up.
-const MAX_QUEUED_COMMANDS: usize = 1_024;
+const MAX_QUEUED_BATCHES: usize = 1_024;
+const MAX_BATCH_COMMANDS: usize = 32;
+/// A record of this size goes to the writer at once, so that its write overlaps the block's checks.
+const LARGE_RECORD_BYTES: usize = 64 * 1024;
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(100);
 const SYNC_DURATION_PER_PAUSE: u32 = 16;
 const DIRECTORY_PREFIX: &str = "epoch-";
@@ -46,7 +53,10 @@ enum Command {
 }
 
 pub struct Journal {
-    commands: mpsc::SyncSender<Command>,
+    batches: mpsc::SyncSender<Vec<Command>>,
+    /// The commands that nothing waits for yet.
+    batch: Mutex<Vec<Command>>,
+    waiting_action_count: Arc<AtomicUsize>,
     writer: Option<runtime::Thread>,
 }
 
@@ -60,21 +70,31 @@ impl Journal {
     ) -> io::Result<(Self, Vec<Record>)> {
         let path = directory.join(format!("{DIRECTORY_PREFIX}{epoch}-journal-v1"));
         let (files, records) = Files::open(&path)?;
-        let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
+        let (batches, receiver) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
         let write = async move {
             failure.check(execute_commands(files, receiver, record_sync).await.map_err(Into::into));
         };
         let writer = runtime::spawn_thread("journal", write)?;
-        Ok((Self { commands, writer: Some(writer) }, records))
+        let (batch, waiting_action_count) = Default::default();
+        Ok((Self { batches, batch, waiting_action_count, writer: Some(writer) }, records))
     }
 
     pub fn append(&self, record: Record) {
         self.submit_command(Command::Append(record));
     }
 
-    /// Runs `action` on the journal's thread, or never if the disk fails. It must not block.
+    /// Runs `action` at once or on the journal's thread, or never if the disk fails. It must not block.
     pub fn run_after(&self, barrier: Barrier, action: impl FnOnce() + Send + 'static) {
-        self.submit_command(Command::Run(barrier, Box::new(action)));
+        if barrier == Barrier::Actions && self.waiting_action_count.load(Ordering::SeqCst) == 0 {
+            return action();
+        }
+        let waiting_count = Arc::clone(&self.waiting_action_count);
+        waiting_count.fetch_add(1, Ordering::SeqCst);
+        let run_and_count = move || {
+            action();
+            waiting_count.fetch_sub(1, Ordering::SeqCst);
+        };
+        self.submit_command(Command::Run(barrier, Box::new(run_and_count)));
     }
 
     /// Allows the records of earlier views to be overwritten.
@@ -84,7 +104,16 @@ impl Journal {
 
     /// A writer that stopped has reported why, and the node is about to exit.
     fn submit_command(&self, command: Command) {
-        self.commands.send(command).ok();
+        let is_urgent = match &command {
+            Command::Append(record) => record.payload.len() >= LARGE_RECORD_BYTES,
+            Command::ReleaseBelow(_) => false,
+            Command::Run(..) | Command::Close => true,
+        };
+        let mut batch = self.batch.lock();
+        batch.push(command);
+        if is_urgent || batch.len() >= MAX_BATCH_COMMANDS {
+            self.batches.send(std::mem::take(&mut batch)).ok();
+        }
     }
 }
 
@@ -97,12 +126,14 @@ impl Drop for Journal {
 
 async fn execute_commands(
     mut files: Files,
-    mut commands: mpsc::Receiver<Command>,
+    mut batches: mpsc::Receiver<Vec<Command>>,
     record_sync: impl Fn(Duration),
 ) -> io::Result<()> {
-    while let Some(first) = runtime::receive_blocking(&mut commands).await {
+    while let Some(first) = runtime::receive_blocking(&mut batches).await {
         let mut waiting = Vec::new();
-        for command in std::iter::once(first).chain(commands.try_iter()).take(MAX_QUEUED_COMMANDS) {
+        for command in
+            std::iter::once(first).chain(batches.try_iter()).take(MAX_QUEUED_BATCHES).flatten()
+        {
             match command {
                 Command::Append(record) => files.append(&record)?,
                 Command::Run(Barrier::Actions, action) if waiting.is_empty() => action(),
@@ -158,14 +189,14 @@ mod tests {
         let (commands, receiver) = mpsc::channel();
         let (observer, observations) = mpsc::channel();
         let record = Record { kind: RecordKind::Section, view: 1, payload: vec![1].into() };
-        commands.send(Command::Append(record)).unwrap();
+        commands.send(vec![Command::Append(record)]).unwrap();
         for (index, barrier) in
             [Barrier::Actions, Barrier::Records, Barrier::Actions].into_iter().enumerate()
         {
             let (observer, path) = (observer.clone(), directory.path().to_owned());
             let observe =
                 move || observer.send((index, Files::open(&path).unwrap().1.len())).unwrap();
-            commands.send(Command::Run(barrier, Box::new(observe))).unwrap();
+            commands.send(vec![Command::Run(barrier, Box::new(observe))]).unwrap();
         }
         drop(commands);
         futures::executor::block_on(execute_commands(files, receiver, drop)).unwrap();

@@ -1,17 +1,19 @@
-//! Decides how long a leader gets. It is a pure state machine over the engine's events.
+//! Decides how long a leader gets, and how often it proposes. It is a pure state machine over the engine's events.
 //!
 //! - **Deadlines.** While this node's operations wait, it objects to a leader that leaves one of
 //!   them out of its proposals, or that gets none certified. That covers slow leaders, and those
 //!   whose blocks are empty or nearly so.
+//! - **Slow voters.** A leader is not blamed for the time that its voters need. See [`finality`].
 //! - **Agreement.** A term is over once more than a third object to it, so one of them is honest.
 //! - **Heartbeats.** A leader that sends none is skipped without a timeout.
-//! - **Exclusion.** This node suspects offline operators, and for some turns those whose term failed
-//!   under load. An operator that a quorum suspects leaves the schedule. See [`suspicions`].
+//! - **Exclusion.** This node suspects offline operators, those that report a lag in their
+//!   commits, and for some turns those whose term failed under load. An operator that a quorum suspects leaves the schedule. See [`suspicions`].
 //! - **Backoff.** When most terms time out, the timeouts are too short for the load or the network.
 //!   They double, and shrink again after a term that the shorter ones would have allowed. They
-//!   also follow this node's own disk, whose speed it knows before any term fails.
+//!   also follow this node's own disk and the voters' speed, which it knows before any term fails.
 
 mod backoff;
+mod finality;
 mod heartbeats;
 mod penalties;
 #[cfg(test)]
@@ -24,7 +26,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use self::backoff::{Backoff, MAX_SLOWDOWN};
+use self::finality::Finality;
 pub use self::heartbeats::HEARTBEAT_INTERVAL;
 use self::heartbeats::{HEARTBEAT_TIMEOUT, Heartbeats};
 use self::penalties::Penalties;
@@ -48,6 +53,15 @@ const SYNCS_PER_TIMEOUT: u32 = 3;
 /// For this many turns after one of its terms failed, this node does not rely on its predecessor.
 const DISTRUST_TURNS: u64 = 64;
 
+/// Beyond this, a longer interval adds more latency than it saves, unless the voters fall behind.
+const ADAPTIVE_BLOCK_INTERVAL: Duration = Duration::from_millis(60);
+/// More blocks would only queue at the voters.
+const MAX_BLOCKS_PER_FINALITY_DELAY: u32 = 4;
+/// A block that takes this many base timeouts from notarization to finality counts as a failure.
+const SLOW_BLOCK_TIMEOUTS: u32 = 4;
+/// A node that has lagged says so for this long, so that it leaves the schedule in time.
+const LAG_MEMORY: Duration = Duration::from_secs(5);
+
 /// What makes this node object to the current term.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Deadline {
@@ -56,6 +70,14 @@ pub struct Deadline {
     pub waiting_limit: Option<Instant>,
     /// An executable operation that arrived in this range, and that no proposal holds.
     pub unproposed_range: Option<Range<Instant>>,
+}
+
+/// What a heartbeat says beside its objections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub suspects: OperatorSet,
+    /// The sender commits blocks too late to lead.
+    pub is_lagging: bool,
 }
 
 /// A certified block with operations.
@@ -72,6 +94,8 @@ struct Term {
     is_skipped: bool,
     start: Instant,
     /// When its leader last certified operations, or else `start`.
+    last_certification: Instant,
+    /// When operations last became final, or else `start`.
     last_progress: Instant,
     /// When a block last became final, or else `start`.
     last_finalization: Instant,
@@ -85,6 +109,7 @@ impl Term {
             index,
             is_skipped,
             start,
+            last_certification: start,
             last_progress: start,
             last_finalization: start,
             max_finalization_interval: Duration::ZERO,
@@ -111,6 +136,10 @@ pub struct Pacemaker {
     last_own_failure: Option<u64>,
     heartbeats: Heartbeats,
     backoff: Backoff,
+    finality: Finality,
+    /// The oldest final view that this node is known to lack in its log, and since when.
+    awaited_commit: (u64, Instant),
+    last_own_lag: Option<Instant>,
     /// The slowdown that this node's disk needs.
     min_slowdown: u32,
 }
@@ -136,6 +165,9 @@ impl Pacemaker {
             last_own_failure: None,
             heartbeats: Heartbeats::new(owners.len(), now),
             backoff: Backoff::new(now),
+            finality: Finality::default(),
+            awaited_commit: (0, now),
+            last_own_lag: None,
             min_slowdown: 1,
             schedule: Schedule::new(owners),
         }
@@ -143,7 +175,14 @@ impl Pacemaker {
 
     /// The factor by which all timeouts are longer than configured.
     pub fn get_slowdown(&self) -> u32 {
-        self.backoff.get_slowdown().max(self.min_slowdown)
+        self.get_network_slowdown().max(self.min_slowdown)
+    }
+
+    /// Returns the least time between two blocks. Each block costs every operator a round of
+    /// messages and syncs, so a short interval lowers the latency only while the voters are fast.
+    pub fn get_block_interval(&self) -> Duration {
+        let delay = self.finality.get_delay();
+        delay.min(ADAPTIVE_BLOCK_INTERVAL).max(delay / MAX_BLOCKS_PER_FINALITY_DELAY)
     }
 
     pub fn set_sync_duration(&mut self, duration: Duration) {
@@ -151,17 +190,32 @@ impl Pacemaker {
         self.min_slowdown = (ratio.ceil() as u32).clamp(1, MAX_SLOWDOWN);
     }
 
-    /// Whether the leader of `term` is offline, and not yet excluded.
+    /// Whether the leader of `term` is offline or lagging, and not yet excluded.
     pub fn should_skip(&self, term: u64) -> bool {
-        self.heartbeats.is_offline(self.schedule.get_leader(term))
+        self.heartbeats.list_unready().any(|operator| operator == self.schedule.get_leader(term))
     }
 
-    /// Lists at most as many operators as can be excluded: the offline ones, and then those with
-    /// the longest penalties.
+    /// Lists at most as many operators as can be excluded: the offline ones, the lagging ones, and
+    /// then those with the longest penalties.
     pub fn list_suspects(&self) -> OperatorSet {
+        let unready = OperatorSet::from_iter(self.heartbeats.list_unready());
         let penalized = self.penalties.list_penalized(self.term.index);
-        let online = penalized.filter(|operator| !self.heartbeats.is_offline(*operator));
-        self.heartbeats.list_offline().chain(online).take(self.count_tolerated_faults()).collect()
+        let others = penalized.filter(|operator| !unready.contains(*operator));
+        self.heartbeats.list_unready().chain(others).take(self.count_tolerated_faults()).collect()
+    }
+
+    /// Whether this node has recently taken too long to commit a final block.
+    fn is_lagging(&self, now: Instant) -> bool {
+        self.last_own_lag.is_some_and(|time| now < time + LAG_MEMORY)
+    }
+
+    pub fn record_head(&mut self, head_view: u64, now: Instant) {
+        let (view, since) = self.awaited_commit;
+        if head_view >= view {
+            self.awaited_commit = (self.finality.get_final_view(), now);
+        } else if now > since + 2 * self.base_timeout * self.get_network_slowdown() {
+            self.last_own_lag = Some(now);
+        }
     }
 
     /// Returns the exclusions of this node's block in `term`, whose parent has `parent`.
@@ -209,7 +263,7 @@ impl Pacemaker {
 
     pub fn record_operations(&mut self, term: u64, operation_count: usize, now: Instant) {
         if term == self.term.index {
-            let interval = now - std::mem::replace(&mut self.term.last_progress, now);
+            let interval = now - std::mem::replace(&mut self.term.last_certification, now);
             self.last_operations = Some(now);
             self.samples.pop_front();
             self.samples.push_back(Sample { interval, operation_count });
@@ -235,14 +289,28 @@ impl Pacemaker {
         terms.iter().for_each(|term| self.record_objection(*term, operator));
     }
 
-    pub fn record_suspects(&mut self, operator: usize, suspects: OperatorSet, now: Instant) {
-        self.suspicions.record_report(operator, suspects, now);
+    pub fn record_report(&mut self, operator: usize, report: Report, now: Instant) {
+        self.heartbeats.set_lagging(operator, report.is_lagging);
+        self.suspicions.record_report(operator, report.suspects, now);
+    }
+
+    pub fn build_report(&self, now: Instant) -> Report {
+        Report { suspects: self.list_suspects(), is_lagging: self.is_lagging(now) }
+    }
+
+    pub fn is_offline(&self, operator: usize) -> bool {
+        self.heartbeats.is_offline(operator)
+    }
+
+    /// Treats `operator` as offline until its first heartbeat.
+    pub fn presume_offline(&mut self, operator: usize) {
+        self.heartbeats.forget_arrival(operator);
     }
 
     pub fn detect_offline_operators(&mut self, now: Instant) {
         self.heartbeats.record_arrival(self.own_index, now);
-        self.heartbeats.detect_offline(HEARTBEAT_TIMEOUT * self.backoff.get_slowdown(), now);
-        self.record_suspects(self.own_index, self.list_suspects(), now);
+        self.heartbeats.detect_offline(HEARTBEAT_TIMEOUT * self.get_network_slowdown(), now);
+        self.record_report(self.own_index, self.build_report(now), now);
     }
 
     pub fn record_own_objection(&mut self, term: u64) {
@@ -261,7 +329,29 @@ impl Pacemaker {
         other_count + usize::from(self.is_opposed(self.term.index)) > self.count_tolerated_faults()
     }
 
-    pub fn record_finalization(&mut self, now: Instant) {
+    pub fn record_notarization(
+        &mut self,
+        view: u64,
+        term: u64,
+        has_operations: bool,
+        now: Instant,
+    ) {
+        // A block of an earlier term was skipped.
+        let is_pending = has_operations && term >= self.term.index;
+        self.finality.record_notarization(view, term, is_pending, now);
+    }
+
+    pub fn record_finalization(&mut self, view: u64, term: u64, now: Instant) {
+        let max_delay = SLOW_BLOCK_TIMEOUTS * self.base_timeout * self.get_slowdown();
+        let leader = self.schedule.get_leader(term);
+        if leader != self.own_index
+            && self.finality.has_pending_since(view, |time| now > time + max_delay)
+        {
+            self.penalties.record_failure(leader, term);
+        }
+        if self.finality.record_finalization(view, term, now) {
+            self.term.last_progress = now;
+        }
         let interval = now - std::mem::replace(&mut self.term.last_finalization, now);
         self.term.max_finalization_interval = self.term.max_finalization_interval.max(interval);
     }
@@ -270,6 +360,7 @@ impl Pacemaker {
         if term != self.term.index || std::mem::replace(&mut self.term.has_failed, true) {
             return;
         }
+        self.finality.record_nullification();
         if self.term.is_skipped {
             return;
         }
@@ -292,7 +383,10 @@ impl Pacemaker {
 
     pub fn check_deadline(&self, now: Instant) -> Deadline {
         let term = &self.term;
-        if self.schedule.get_leader(term.index) == self.own_index || self.is_opposed(term.index) {
+        let pending_term = self.finality.find_pending_term();
+        let waits_for_voters = pending_term.is_some_and(|pending| pending < term.index);
+        let is_own = self.schedule.get_leader(term.index) == self.own_index;
+        if is_own || waits_for_voters || self.is_opposed(term.index) {
             return Deadline { term: term.index, ..Deadline::default() };
         }
         let timeout = self.base_timeout.max(3 * self.median.interval) * self.get_slowdown();
@@ -303,11 +397,18 @@ impl Pacemaker {
             && self.median.operation_count < BUSY_BLOCK_OPERATIONS;
         // An operation that several leaders have left out says nothing about this one.
         let unproposed_range = get_past(20).zip(get_past(7)).map(|(start, end)| start..end);
+        let last_progress = term.last_progress.max(term.last_certification);
         Deadline {
             term: term.index,
-            waiting_limit: get_past(8).filter(|limit| *limit >= term.last_progress),
+            waiting_limit: get_past(8)
+                .filter(|limit| pending_term.is_none() && *limit >= last_progress),
             unproposed_range: unproposed_range.filter(|_| is_late),
         }
+    }
+
+    fn get_network_slowdown(&self) -> u32 {
+        let ratio = self.finality.get_delay().div_duration_f64(self.base_timeout * 3 / 2);
+        (ratio.ceil() as u32).clamp(self.backoff.get_slowdown(), MAX_SLOWDOWN)
     }
 
     fn count_tolerated_faults(&self) -> usize {

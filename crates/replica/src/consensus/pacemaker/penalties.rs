@@ -9,6 +9,7 @@ pub const MAX_PENALTY_TURNS: u64 = 32;
 #[derive(Clone, Copy, Debug)]
 struct Penalty {
     operator: usize,
+    failed_term: u64,
     turn_count: u64,
     end_term: u64,
 }
@@ -27,12 +28,15 @@ impl Penalties {
 
     pub fn record_failure(&mut self, operator: usize, term: u64) {
         let previous = self.list_remembered(term).find(|entry| entry.operator == operator);
+        if previous.is_some_and(|entry| entry.failed_term == term) {
+            return;
+        }
         let turn_count =
             previous.map_or(MIN_PENALTY_TURNS, |entry| MAX_PENALTY_TURNS.min(2 * entry.turn_count));
         let end_term = term + turn_count * self.operator_count;
         self.entries.retain(|entry| entry.operator != operator);
         let index = self.entries.partition_point(|entry| entry.end_term >= end_term);
-        self.entries.insert(index, Penalty { operator, turn_count, end_term });
+        self.entries.insert(index, Penalty { operator, failed_term: term, turn_count, end_term });
     }
 
     /// Lists the operators whose penalty lasts beyond `term`, the longest first.

@@ -67,7 +67,7 @@ impl Committee {
             let suspects =
                 self.pacemakers[sender].as_ref().map_or(victims, Pacemaker::list_suspects);
             for node in self.pacemakers.iter_mut().flatten() {
-                node.record_suspects(sender, suspects, self.now);
+                node.record_report(sender, Report { suspects, is_lagging: false }, self.now);
             }
         }
     }
@@ -153,7 +153,7 @@ impl Committee {
             self.now += if block_index == 0 { Duration::ZERO } else { delay };
             for node in &mut present {
                 node.record_operations(term, 1, self.now);
-                node.record_finalization(self.now);
+                node.record_finalization(0, term, self.now);
                 node.schedule.record_final_block(term, &exclusions);
             }
         }

@@ -33,13 +33,25 @@ impl Fixture {
         }
     }
 
+    /// Runs a term with one block, which is final `delay` after its notarization.
+    fn finalize_block(&mut self, term: u64, delay: Duration) {
+        self.enter_term(term);
+        self.pacemaker.record_notarization(term, term, true, self.now);
+        self.now += delay;
+        self.pacemaker.record_finalization(term, term, self.now);
+    }
+
     fn list_suspects(&self) -> Vec<usize> {
         self.pacemaker.list_suspects().list_members().collect()
     }
 
     fn report_suspects(&mut self, reporters: Range<usize>, suspects: &[usize]) {
         for reporter in reporters {
-            self.pacemaker.record_suspects(reporter, suspects.iter().copied().collect(), self.now);
+            self.pacemaker.record_report(
+                reporter,
+                Report { suspects: suspects.iter().copied().collect(), is_lagging: false },
+                self.now,
+            );
         }
     }
 
@@ -194,7 +206,7 @@ fn timeouts_grow_while_every_term_fails_and_shrink_afterwards() {
             fixture.enter_term(term);
             for _ in 0..8 {
                 fixture.now += interval;
-                fixture.pacemaker.record_finalization(fixture.now);
+                fixture.pacemaker.record_finalization(0, term, fixture.now);
             }
         }
         assert_eq!(fixture.pacemaker.get_slowdown(), slowdown);
@@ -221,5 +233,62 @@ fn a_leader_that_pads_its_own_blocks_is_excused_only_briefly() {
         fixture.now += TIMEOUT;
         fixture.pacemaker.record_operations(2, FULL_BLOCK_OPERATIONS, fixture.now);
         assert_eq!(fixture.check_after(Duration::ZERO).unproposed_range.is_none(), is_excused);
+    }
+}
+
+#[test]
+fn timeouts_and_the_block_interval_follow_the_voters_of_most_recent_terms() {
+    let (mut fixture, mut terms) = (Fixture::new(), 1..);
+    let mut previous = (1, 0);
+    for (delay_ms, expected) in [(20, (1, 20)), (200, (1, 60)), (800, (3, 200)), (20, (1, 20))] {
+        let results = [(); 3].map(|()| {
+            fixture.finalize_block(terms.next().unwrap(), Duration::from_millis(delay_ms));
+            (fixture.pacemaker.get_slowdown(), fixture.pacemaker.get_block_interval().as_millis())
+        });
+        assert_eq!(results, [previous, previous, expected]);
+        previous = expected;
+    }
+}
+
+#[test]
+fn a_leader_is_not_late_while_the_voters_work_on_earlier_blocks() {
+    let mut fixture = Fixture::new();
+    fixture.enter_term(1);
+    fixture.pacemaker.record_notarization(8, 1, true, fixture.now);
+    assert_eq!(fixture.check_after(3 * TIMEOUT).waiting_limit, None);
+    fixture.enter_term(2);
+    fixture.now += 3 * TIMEOUT;
+    assert_eq!(fixture.check_after(Duration::ZERO), Deadline { term: 2, ..Deadline::default() });
+
+    fixture.pacemaker.record_finalization(8, 1, fixture.now);
+    assert_eq!(fixture.check_after(TIMEOUT).waiting_limit, None);
+    assert_eq!(fixture.check_after(2 * TIMEOUT).waiting_limit, Some(fixture.now));
+}
+
+#[test]
+fn a_block_that_takes_far_longer_than_the_others_penalizes_its_leader() {
+    for (usual_delay, expected) in [(TIMEOUT / 2, vec![4]), (3 * TIMEOUT, vec![])] {
+        let mut fixture = Fixture::new();
+        (1..4).for_each(|term| fixture.finalize_block(term, usual_delay));
+        fixture.finalize_block(4, 6 * TIMEOUT);
+        assert_eq!(fixture.list_suspects(), expected);
+    }
+}
+
+#[test]
+fn a_node_reports_its_lag_and_is_skipped_unless_half_are_unready() {
+    let mut fixture = Fixture::new();
+    fixture.finalize_block(1, TIMEOUT);
+    for is_lagging in [false, false, false, true] {
+        fixture.pacemaker.record_head(0, fixture.now);
+        assert_eq!(fixture.pacemaker.build_report(fixture.now).is_lagging, is_lagging);
+        fixture.now += TIMEOUT;
+    }
+    assert!(!fixture.pacemaker.build_report(fixture.now + LAG_MEMORY).is_lagging);
+
+    let report = Report { is_lagging: true, ..Report::default() };
+    for (operator, is_skipped) in [(2, true), (3, true), (4, true), (5, false)] {
+        fixture.pacemaker.record_report(operator, report, fixture.now);
+        assert_eq!(fixture.pacemaker.should_skip(2), is_skipped);
     }
 }

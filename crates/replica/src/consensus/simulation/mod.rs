@@ -39,11 +39,13 @@ const STEP_DURATION: Duration = Duration::from_millis(50);
 const MAX_FAULT_STEPS: u32 = 40;
 const MAX_RESUMPTION_STEPS: u32 = 2_400;
 
-/// The base chain stands still, so all schedules share one follower.
+/// The base chain stands still unless a test mines, so all schedules share one follower.
 struct Fixture {
     ledger: TestNetwork,
     base: Follower,
-    _resources: (BaseNode, tempfile::TempDir, tokio::runtime::Runtime),
+    node: BaseNode,
+    _directory: tempfile::TempDir,
+    runtime: tokio::runtime::Runtime,
 }
 
 struct Schedule<'a> {
@@ -59,8 +61,11 @@ struct Schedule<'a> {
 
 impl Fixture {
     fn start(operator_count: u16) -> Self {
-        let mut ledger =
-            TestNetwork::from_era(Era::NEWEST, Parameters::default(), operator_count.into(), 1);
+        Self::start_with(operator_count, Parameters::default())
+    }
+
+    fn start_with(operator_count: u16, parameters: Parameters) -> Self {
+        let mut ledger = TestNetwork::from_era(Era::NEWEST, parameters, operator_count.into(), 1);
         ledger.fund_genesis();
         for user in USER_COUNT..operator_count.into() {
             ledger.deposit(Actor::User(user), Amount(100_000_000));
@@ -81,7 +86,16 @@ impl Fixture {
             base.wait_until_synced().await;
             (node, base)
         });
-        Self { ledger, base, _resources: (node, directory, runtime) }
+        Self { ledger, base, node, _directory: directory, runtime }
+    }
+
+    /// Returns once the follower has them, so they take no virtual time.
+    fn mine_base_blocks(&self, count: u32) {
+        self.runtime.block_on(async {
+            let height = self.base.get_finalized_height().add_blocks(count);
+            self.node.get_admin().mine_blocks(count).await.unwrap();
+            self.base.wait_for_finalized_block(height).await.unwrap();
+        });
     }
 
     fn run_schedule(&self, mut random: Random, coverage: &Coverage) -> Vec<Receipt> {

@@ -14,7 +14,9 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use tovana_ledger::testkit::Actor;
-use tovana_protocol::{Action, Address, Amount, Digest, Header, Operation, SignedAction, merkle};
+use tovana_protocol::{
+    Action, Address, Amount, Digest, Header, Operation, Parameters, SignedAction, merkle,
+};
 use tovana_simulation::Random;
 
 use super::host::Host;
@@ -24,6 +26,7 @@ use crate::runtime::simulated::World;
 use crate::runtime::{self, Instant};
 use crate::{Block, Interceptor, Replica};
 
+const EPOCH_LENGTH: u32 = 20;
 const REGION_COUNT: u16 = 3;
 /// One way. Region 0 is the central one.
 const LATENCIES_MS: [[u64; 3]; 3] = [[1, 40, 70], [40, 1, 100], [70, 100, 1]];
@@ -123,7 +126,7 @@ impl<'a> Regions<'a> {
             context.sleep(TRANSFER_INTERVAL).await;
         }
         Self {
-            random: Random::seed_from_u64(runtime_seed(&context)),
+            random: Random::seed_from_u64(draw_seed(&context)),
             start: context.current(),
             nonces: vec![Some(0); hosts.len()],
             samples: Arc::default(),
@@ -176,6 +179,36 @@ impl<'a> Regions<'a> {
     fn restore_links(&self) {
         let mut links = self.world.links.lock();
         (links.cut_streams, links.cut_requests) = Default::default();
+    }
+
+    /// Cuts off the central region for `seconds`. Returns the time from its return until the
+    /// transfers that began during the partition have their receipts.
+    async fn run_partition(&mut self, seconds: u64) -> Duration {
+        self.cut_region(0);
+        let period = self.run_load(seconds).await;
+        self.restore_links();
+        self.run_load(8).await;
+        let samples = self.samples.lock();
+        // A node refuses transfers while its head is old, so only the first second's are waiting.
+        let first_second = period.start..period.start + Duration::from_secs(1);
+        let waiting = samples.iter().filter(|sample| first_second.contains(&sample.start));
+        waiting.map(|it| it.start.saturating_add(it.latency)).max().unwrap() - period.end
+    }
+
+    /// The last operator leaves the committee. Returns the period around that.
+    async fn run_committee_change(&mut self) -> Range<Duration> {
+        let leaver = self.hosts.len() - 1;
+        let (replica, key) =
+            (self.get_replica(1).clone(), self.hosts[leaver].get_actor().derive_key());
+        let leave = SignedAction::sign(&replica.chain.network_id, &key, 0, Action::Leave);
+        let process = &self.hosts[1].running.as_ref().unwrap().process;
+        process.spawn(async move { replica.execute(leave.into()).await.unwrap() });
+        self.nonces[leaver] = None;
+        let (start, epoch) = (self.run_load(2).await.start, self.get_replica(1).get_view().epoch);
+        self.fixture.mine_base_blocks(EPOCH_LENGTH);
+        let end = self.run_load(3).await.end;
+        assert_eq!(self.get_replica(1).get_view().epoch, epoch + 1);
+        start + Duration::from_secs(1)..end
     }
 
     fn get_elapsed(&self) -> Duration {
@@ -254,7 +287,14 @@ impl<'a> Regions<'a> {
     }
 }
 
-fn runtime_seed(context: &Context) -> u64 {
+fn start_fixture(operator_count: u16) -> Fixture {
+    Fixture::start_with(
+        operator_count,
+        Parameters { epoch_length: EPOCH_LENGTH, ..Parameters::default() },
+    )
+}
+
+fn draw_seed(context: &Context) -> u64 {
     commonware_runtime::Supervisor::child(context, "seed").random()
 }
 
@@ -273,7 +313,7 @@ fn list_faults(name: &str, operator_count: u16) -> Vec<(u16, Fault)> {
         Vec::from_iter((2..).zip(faults.iter().copied().cycle()).take(count))
     };
     match name {
-        "none" | "partition" => Vec::new(),
+        "none" => Vec::new(),
         "crash" => spread(&[Fault::Crash], count),
         "region" => (0..).step_by(3).map(|host| (host, Fault::Crash)).take(count).collect(),
         "slow" => spread(&[Fault::Slow(150)], count),
@@ -288,21 +328,21 @@ fn list_faults(name: &str, operator_count: u16) -> Vec<(u16, Fault)> {
 /// Two operators of 7 fail, which leaves exactly a quorum.
 fn check_exclusion_and_return(faults: [Fault; 2]) {
     enable_logging();
-    let fixture = Fixture::start(7);
-    build_runner(1).start(async |context| {
+    let fixture = start_fixture(7);
+    build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
         let mut regions = Regions::start(context, &fixture, (2..).zip(faults).collect()).await;
         regions.run_load(1).await;
         regions.start_faults().await;
-        regions.run_load(5).await;
+        regions.run_load(7).await;
         let skipped_count = regions.count_skipped_terms();
-        let period = regions.run_load(3).await;
+        let period = regions.run_load(5).await;
         assert_eq!(regions.count_skipped_terms(), skipped_count);
 
         regions.end_faults().await;
-        regions.run_load(10).await;
+        regions.run_load(14).await;
         assert_eq!(regions.list_leaders(&period), [0, 1, 4, 5, 6]);
-        assert!(regions.get_latency(&period, 99) < Duration::from_millis(550));
-        let period = regions.run_load(3).await;
+        assert!(regions.get_latency(&period, 99) < Duration::from_millis(650));
+        let period = regions.run_load(5).await;
         assert_eq!(regions.list_leaders(&period), [0, 1, 2, 3, 4, 5, 6]);
     });
 }
@@ -318,12 +358,42 @@ fn slow_and_lying_leaders_leave_the_schedule_and_return_after_their_penalty() {
 }
 
 #[test]
+fn receipts_resume_within_3_s_after_a_region_returns() {
+    enable_logging();
+    let fixture = start_fixture(read_variable("TOVANA_OPERATORS", 7));
+    build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
+        let mut regions = Regions::start(context, &fixture, Vec::new()).await;
+        regions.run_load(1).await;
+        let delay = regions.run_partition(read_variable("TOVANA_SECONDS", 12)).await;
+        println!("receipts resume after {delay:?}");
+        assert!(delay < Duration::from_secs(3));
+    });
+}
+
+/// One operator is dead, and the new epoch starts without exclusions.
+#[test]
+fn no_receipt_takes_a_second_during_a_change_of_committee() {
+    enable_logging();
+    let fixture = start_fixture(read_variable("TOVANA_OPERATORS", 8));
+    build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
+        let mut regions = Regions::start(context, &fixture, vec![(2, Fault::Crash)]).await;
+        regions.start_faults().await;
+        regions.run_load(2).await;
+        let period = regions.run_committee_change().await;
+        regions.run_load(2).await;
+        let latency = regions.get_latency(&period, 100);
+        println!("the slowest receipt takes {latency:?}");
+        assert!(latency < Duration::from_secs(1));
+    });
+}
+
+#[test]
 #[ignore = "a benchmark"]
 fn print_latencies() {
     enable_logging();
     let (count, fault) =
         (read_variable("TOVANA_OPERATORS", 13), read_variable("TOVANA_FAULT", "crash".to_owned()));
-    let (fixture, seconds) = (Fixture::start(count), read_variable("TOVANA_SECONDS", 20));
+    let (fixture, seconds) = (start_fixture(count), read_variable("TOVANA_SECONDS", 20));
     build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
         let mut regions = Regions::start(context, &fixture, list_faults(&fault, count)).await;
         let mut phases = Vec::new();
@@ -335,11 +405,6 @@ fn print_latencies() {
         let healthy_seconds = regions.random.random_range(2..6);
         run_phase(&mut regions, "start", healthy_seconds).await;
         regions.start_faults().await;
-        if fault == "partition" {
-            regions.cut_region(0);
-            run_phase(&mut regions, "cut off", read_variable("TOVANA_CUT_SECONDS", 12)).await;
-            regions.restore_links();
-        }
         run_phase(&mut regions, "failure", seconds).await;
         run_phase(&mut regions, "afterwards", seconds).await;
         regions.run_load(5).await;

@@ -10,7 +10,6 @@ use axum::body::{Body, to_bytes};
 use axum::http::{Request, Response, StatusCode};
 use borsh::BorshDeserialize;
 use bytes::{Bytes, BytesMut};
-use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Error, IoBufs};
 use rand::RngExt;
 use reqwest::RequestBuilder;
@@ -20,8 +19,9 @@ use tower::ServiceExt;
 
 use super::facade::{Instant, get_rng, sleep, sleep_until, spawn, timeout};
 use super::{Process, World};
-use crate::runtime::CONNECTION_TIMEOUT;
+use crate::runtime::{ACKNOWLEDGMENT_TIMEOUT, CONNECT_TIMEOUT, SILENCE_TIMEOUT};
 
+const CONNECT_RETRY_DELAY: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Each pair is a sender and a recipient.
@@ -31,7 +31,8 @@ pub struct Links {
     pub latencies: BTreeMap<(u16, u16), Duration>,
     /// Each message takes up to this much longer.
     pub max_jitter: Duration,
-    /// These drop what is sent. A connection that has lost data is reset once it could deliver again.
+    /// These drop what is sent. A connection that has lost data is reset once it could deliver
+    /// again, or after [`ACKNOWLEDGMENT_TIMEOUT`].
     pub cut_streams: BTreeSet<(u16, u16)>,
     pub cut_requests: BTreeSet<(u16, u16)>,
     /// The host that answers in place of the recipient.
@@ -55,7 +56,7 @@ pub struct Listener {
 pub struct Sink {
     world: Arc<World>,
     link: (u16, u16),
-    has_lost_data: bool,
+    first_loss: Option<Instant>,
     packets: mpsc::UnboundedSender<(Instant, IoBufs)>,
 }
 
@@ -97,20 +98,27 @@ impl World {
 
     fn open_pipe(self: &Arc<Self>, link: (u16, u16)) -> (Sink, Stream) {
         let (sender, packets) = mpsc::unbounded_channel();
-        let sink = Sink { world: Arc::clone(self), link, has_lost_data: false, packets: sender };
+        let sink = Sink { world: Arc::clone(self), link, first_loss: None, packets: sender };
         (sink, Stream { buffer: BytesMut::new(), packets })
     }
 }
 
-pub async fn bind(_: &Context, address: SocketAddr) -> Result<Listener, Error> {
+pub async fn bind(address: SocketAddr) -> Result<Listener, Error> {
     let (process, (sender, connections)) = (Process::get_current(), mpsc::unbounded_channel());
     process.world.sockets.lock().listeners.insert(process.host, sender);
     Ok(Listener { address, connections })
 }
 
-pub async fn dial(_: &Context, address: SocketAddr) -> Result<(Sink, Stream), Error> {
+pub async fn dial(address: SocketAddr) -> Result<(Sink, Stream), Error> {
     let process = Process::get_current();
     let (world, own, peer) = (&process.world, process.host, process.resolve_host(address.port()));
+    let connect = async {
+        while world.links.lock().cut_streams.contains(&(own, peer)) {
+            sleep(CONNECT_RETRY_DELAY).await;
+        }
+        sleep(world.draw_latency((own, peer)) + world.draw_latency((peer, own))).await;
+    };
+    timeout(CONNECT_TIMEOUT, connect).await.map_err(|_| Error::Timeout)?;
     let ((sink, peer_stream), (peer_sink, stream)) =
         (world.open_pipe((own, peer)), world.open_pipe((peer, own)));
     let listener = world.sockets.lock().listeners.get(&peer).cloned();
@@ -162,9 +170,10 @@ impl commonware_runtime::Listener for Listener {
 impl commonware_runtime::Sink for Sink {
     async fn send(&mut self, packet: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let is_cut = self.world.links.lock().cut_streams.contains(&self.link);
-        self.has_lost_data |= is_cut;
-        if self.has_lost_data {
-            return is_cut.then_some(()).ok_or(Error::SendFailed);
+        self.first_loss = self.first_loss.or(is_cut.then(Instant::now));
+        if let Some(first_loss) = self.first_loss {
+            let is_open = is_cut && first_loss.elapsed() < ACKNOWLEDGMENT_TIMEOUT;
+            return is_open.then_some(()).ok_or(Error::SendFailed);
         }
         let arrival = Instant::now() + self.world.draw_latency(self.link);
         self.packets.send((arrival, packet.into())).map_err(|_| Error::SendFailed)
@@ -174,7 +183,7 @@ impl commonware_runtime::Sink for Sink {
 impl commonware_runtime::Stream for Stream {
     async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
         while self.buffer.len() < length {
-            let packet = timeout(CONNECTION_TIMEOUT, self.packets.recv()).await;
+            let packet = timeout(SILENCE_TIMEOUT, self.packets.recv()).await;
             let (arrival, packet) = packet.map_err(|_| Error::Timeout)?.ok_or(Error::RecvFailed)?;
             sleep_until(arrival).await;
             self.buffer.extend_from_slice(packet.coalesce().as_ref());
