@@ -13,6 +13,8 @@ import pytest
 from conftest import TARGET_DIRECTORY, Devnet, start_devnet
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from playwright.sync_api import Browser, Page, expect, sync_playwright
+from sdk_user import create_user, pause_mining
+from test_python_outage import pause_operators
 from tovana_client import get_address
 
 PHONE_WIDTH = 375
@@ -119,7 +121,11 @@ def test_fees_rows_and_states_agree_with_the_statement(page: Page, devnet: Devne
         submit_search(page, operation_id.upper() if kind == "transfer" else operation_id)
         expect(result).to_contain_text(f"Amount{amount:,}Fee{fee:,}Nonce")
     submit_search(page, find_entry("exit", 46000)["cause"]["txid"])
-    expect(result).to_contain_text("exit: paid")
+    base_address = devnet.run_wallet("address")["base_address"]
+    expect(result).to_contain_text(
+        re.compile(f"Forced exit paid.*To{base_address}Amount46,000Fee1,000Payout[0-9a-f]{{64}}")
+    )
+    expect(result).not_to_contain_text("Output")
     submit_search(page, devnet.run_wallet("address")["address"])
     for kind, text, amount in [("deposit", "+", 124000), ("exit", "\u2212", 46000)]:
         change = find_entry(kind, amount)["change"]
@@ -166,10 +172,54 @@ def test_false_claim_is_followed_to_its_reject(page: Page, tmp_path: Path) -> No
         expect(result).to_contain_text("Claimant defeated in")
         expect(result).not_to_contain_text("tovana challenge")
         check_fits_a_phone(page)
+        claim_url = page.url
+        result.locator("dt:text('Games') + dd a").first.click()
+        game_url = page.url
+        result.locator(".stages a").first.click()
+        result.locator("dt:text('A move in the game') + dd a").click()
+        expect(page).to_have_url(game_url)
+        result.locator(f".claims a[href='#{claim_url.split('#')[1]}']").click()
         devnet.mine_blocks(devnet.network["genesis"]["parameters"]["game_timeout"])
         expect(result).to_contain_text("Claim rejected", timeout=GAME_TIMEOUT_MS)
-        result.get_by_role("link").last.click()
-        expect(result).to_contain_text("Base transaction")
+        with pause_operators(devnet):
+            expect(page.locator("#connection")).to_have_text("Side ledger stalled")
+            page.reload()
+            expect(result).to_contain_text(re.compile("Claim rejected.*Games"))
+            result.get_by_role("link").last.click()
+            expect(result).to_contain_text("Base transaction")
+
+
+def test_deposit_is_found_before_its_block(page: Page, devnet: Devnet, tmp_path: Path) -> None:
+    user = create_user(devnet, tmp_path)
+    user.request_coins(500_000)
+
+    def stop_at_broadcast(progress: Any) -> None:
+        if progress["event"] == "broadcast":
+            raise InterruptedError(progress["txid"])
+
+    with pause_mining(devnet):
+        devnet.mine_blocks(6)
+        with pytest.raises(InterruptedError) as raised:
+            user.open_wallet().make_deposit(
+                125_000, idempotency_key="a", on_progress=stop_at_broadcast
+            )
+        submit_search(page, str(raised.value))
+        expect(page.locator("#result")).to_contain_text(re.compile("Waiting for a block.*125,000"))
+
+
+def test_search_works_on_a_phone_with_large_text(page: Page, devnet: Devnet) -> None:
+    page.set_viewport_size({"width": 320, "height": 800})
+    page.evaluate("document.documentElement.style.fontSize = '200%'")
+    expect(page.get_by_role("button", name="Search")).to_be_in_viewport(ratio=1)
+    submit_search(page, devnet.run_wallet("address")["address"].capitalize())
+    expect(page.locator("#result")).to_contain_text("Balance")
+
+
+def test_overview_names_a_shortfall_and_its_cause(page: Page) -> None:
+    totals = page.request.get(f"{page.url}v1/totals").json()
+    totals["unspent_vaults"] -= 70_001
+    page.route("**/v1/totals", lambda route: route.fulfill(json=totals))
+    expect(page.locator("#funds")).to_contain_text(re.compile("Shortfall: 70,001.*false Claim"))
 
 
 def test_badge_reports_a_ledger_that_stops(page: Page) -> None:
@@ -193,3 +243,28 @@ def test_page_fits_a_phone_and_reports_an_unreachable_node(page: Page) -> None:
     expect(page.locator("#result")).not_to_contain_text("Balance")
     expect(page.locator("#connection")).to_have_text("Node unreachable")
     expect(page.locator("#funds")).not_to_contain_text("Fully backed")
+
+
+def test_watcher_answers_searches_with_all_operators_stopped(page: Page, devnet: Devnet) -> None:
+    """It is the last test of the shared devnet, because it leaves an exit unpaid."""
+    result, addresses = page.locator("#result"), devnet.run_wallet("address")
+    devnet.run_wallet("faucet", "500000")
+    deposit_txid = devnet.run_wallet("deposit", "126000")["txid"]
+    posts_url = f"{page.url}v1/accounts/{addresses['address']}/exits"
+    earlier_posts = set(page.request.get(posts_url).json())
+    with pause_operators(devnet):
+        expect(page.locator("#connection")).to_have_text("Side ledger stalled")
+        submit_search(page, deposit_txid)
+        expect(result).to_contain_text(re.compile("Base transaction final.*126,000"))
+        submit_search(page, addresses["address"])
+        expect(result).to_contain_text(re.compile(r"may be out of date.*Balance9,007,199,2"))
+        with subprocess.Popen(devnet.build_wallet_command("exit", "47000")) as process:
+            try:
+                while not (posts := set(page.request.get(posts_url).json()) - earlier_posts):
+                    assert process.poll() is None
+                    page.wait_for_timeout(200)
+                submit_search(page, posts.pop())
+                terms = f"To{addresses['base_address']}Amount47,000Fee1,000"
+                expect(result).to_contain_text(re.compile(f"Forced exit not executed.*{terms}"))
+            finally:
+                process.kill()

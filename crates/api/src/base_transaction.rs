@@ -2,7 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tovana_protocol::base::Txid;
+use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, Amount, BaseHeight, VaultIndex};
 
 pub const MAX_LISTED_OUTPUTS: usize = 256;
@@ -25,6 +25,23 @@ pub struct BaseTransaction {
     pub outputs: Vec<BaseOutput>,
     /// Null unless the transaction is a Claim.
     pub claim: Option<ClaimOutcome>,
+    /// The forced exits with a valid signature that it posts, whether or not they have executed.
+    #[serde(default)]
+    pub exits: Vec<PostedExit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PostedExit {
+    pub sender: Address,
+    /// The nonce with which it is signed. The ledger may list it under another.
+    pub nonce: u64,
+    pub amount: Amount,
+    pub fee: Amount,
+    /// The base address that it pays.
+    pub destination: String,
+    pub connector: OutPoint,
+    /// The transaction that has spent the connector.
+    pub payout: Option<Txid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -155,6 +155,8 @@ routes! {
     GET_CONNECTOR_USE: Get "/v1/accounts/{address}/connectors/{txid}/{vout}" (()) -> Option<ConnectorUse>;
     /// Returns the state of a registered vault.
     GET_VAULT: Get "/v1/vaults/{vault_index}" (()) -> VaultStatus;
+    /// Lists the vaults of a deposit that is registered, and is not credited yet.
+    LIST_PENDING_VAULTS: Get "/v1/pending-deposits/{txid}" (()) -> Vec<tovana_protocol::Vault>;
     /// Lists operators and cosigning watchers.
     LIST_MEMBERS: Get "/v1/members" (()) -> Vec<MemberStatus>;
     /// Lists the watchers that joined by bond.

@@ -40,7 +40,11 @@ export async function findResource(path, parameters = {}) {
   });
   // The URL is relative, so that a proxy may serve the node under a prefix.
   const url = `.${filledPath}${query.size > 0 ? `?${query}` : ""}`;
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(url, {
+    // Without a quorum, a watcher then answers from its last state, and the page says so.
+    headers: { "tovana-accept-stale": "true" },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
   if (response.status === 404) return null;
   const body = JSON.parse(await response.text(), reviveInteger);
   if (body?.code === "malformed_request") throw new InputError(body.message);

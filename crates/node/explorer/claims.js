@@ -7,6 +7,7 @@ import {
   createDefinitions,
   createElement,
   createLink,
+  createLinks,
   createTable,
   formatCount,
   formatNumber,
@@ -41,6 +42,15 @@ function createCells(claim, tip) {
 }
 
 /**
+ * A game disputes all of its claimant's claims.
+ * @param {Schemas["Dispute"][]} games
+ * @returns {Field}
+ */
+function createGamesField(games) {
+  return ["Games", games.length > 0 && createLinks(games.map((game) => game.challenge.txid))];
+}
+
+/**
  * @param {Schemas["ClaimStatus"][]} claims
  * @param {number} tip
  */
@@ -65,13 +75,11 @@ export function renderClaims(claims, tip) {
 
 /**
  * @param {Schemas["ClaimStatus"]} claim
- * @param {Schemas["Dispute"][]} disputes
+ * @param {Schemas["Dispute"][]} games Those against its claimant.
  * @param {number} tip
  */
-export function renderClaim(claim, disputes, tip) {
-  const defeat = disputes.find(
-    (it) => it.claimant === claim.claimant && !it.dismiss && (it.disprove || it.forfeit),
-  );
+export function renderClaim(claim, games, tip) {
+  const defeat = games.find((it) => !it.dismiss && (it.disprove || it.forfeit));
   const cells = createCells(claim, tip);
   const command = `tovana challenge ${claim.txid} --key-file FILE`;
   return [
@@ -79,6 +87,7 @@ export function renderClaim(claim, disputes, tip) {
     createDefinitions("fields", [
       ["Txid", createElement("code", claim.txid)],
       ...HEADINGS.map((heading, index) => /** @type {Field} */ ([heading, cells[index]])),
+      createGamesField(games),
       ["Claimant defeated in", defeat && createLink(defeat.challenge.txid)],
       ["To challenge it", !claim.is_true && !defeat && createElement("code", command)],
     ]),
@@ -88,8 +97,13 @@ export function renderClaim(claim, disputes, tip) {
 /**
  * @param {Schemas["BaseTransaction"]} transaction
  * @param {Schemas["ClaimOutcome"]} claim
+ * @param {Schemas["Dispute"][]} games Those against its claimant.
  */
-export function renderClaimOutcome({ txid, height }, { claimant, vault_index, state, spender }) {
+export function renderClaimOutcome(
+  { txid, height },
+  { claimant, vault_index, state, spender },
+  games,
+) {
   const [tone, text] = OUTCOMES[state];
   return [
     createElement("h2", "Claim ", createBadge(tone, text)),
@@ -98,6 +112,7 @@ export function renderClaimOutcome({ txid, height }, { claimant, vault_index, st
       ["Vault", formatNumber(vault_index)],
       ["Claimant", createLink(claimant)],
       ["Base block", formatNumber(height)],
+      createGamesField(games),
       ["Ended by", spender && createLink(spender)],
     ]),
   ];

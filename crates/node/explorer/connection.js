@@ -11,6 +11,10 @@ const BASE_TIMEOUT_SECONDS = 300;
 /** @type {{ height: number, timeMs: number, hasAdvanced: boolean } | undefined} */
 let lastBlock;
 
+export function isSideLedgerStalled() {
+  return !!lastBlock && performance.now() - lastBlock.timeMs > SIDE_TIMEOUT_MS;
+}
+
 /**
  * Uses only the page's own observations, because the browser's clock may be wrong.
  * @param {Schemas["Status"]} status
@@ -22,7 +26,7 @@ export function renderConnection({ height, is_synced }, base) {
   if (base.is_stale || base.tip_age_seconds > BASE_TIMEOUT_SECONDS) {
     return createBadge("bad", "Base ledger stalled");
   }
-  if (timeMs - lastBlock.timeMs > SIDE_TIMEOUT_MS) return createBadge("bad", "Side ledger stalled");
+  if (isSideLedgerStalled()) return createBadge("bad", "Side ledger stalled");
   if (!is_synced) return createBadge("warning", "Catching up");
   return lastBlock.hasAdvanced ? createBadge("good", "Live") : createBadge("muted", "Connecting");
 }

@@ -2,9 +2,17 @@
 
 /** @import { Schemas } from "./api.js" */
 /** @import { Content, Tone } from "./dom.js" */
-import { createBadge, createElement, createLink, formatCount, formatNumber } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createLink,
+  createLinks,
+  formatCount,
+  formatNumber,
+} from "./dom.js";
 
 const MAX_DRAWN_DISPUTES = 3;
+const MAX_LINKED_CLAIMS = 20;
 /** A stage belongs to the first phase whose pattern matches its name. */
 const PHASES = [
   { pattern: /heights?$/, title: "Base blocks", question: "Which block is settled wrongly?" },
@@ -16,7 +24,7 @@ const PHASES = [
 /**
  * @param {string} tone A `Tone`, and any other classes.
  * @param {string} title
- * @param {string} detail
+ * @param {Content} detail
  */
 function createStep(tone, title, detail) {
   return createElement(
@@ -39,14 +47,24 @@ function createPhase(title, question, steps) {
   );
 }
 
+/** @param {Schemas["DisputeMove"]} move */
+function createMoveLink({ txid, height }) {
+  return Object.assign(createElement("a", formatNumber(height)), { href: `#${txid}`, title: txid });
+}
+
+/** @param {Schemas["Dispute"]} dispute */
+export function listMoves({ rounds, disprove, dismiss, forfeit }) {
+  const moves = rounds.flatMap(({ assert, select }) => [assert, select]);
+  return [...moves, disprove, dismiss, forfeit].flatMap((move) => move ?? []);
+}
+
 /** @param {Schemas["DisputeRound"]} round */
 function createRound({ stage_name: name, assert, select }) {
   // The phase's title names the unit of a span, such as "512 heights".
   const span = /^(\d*) ?(?:height|step|instruction)s?$/.exec(name);
   const title = span ? formatNumber(BigInt(span[1] || 1)) : name;
-  const heights = [assert, select].flatMap((move) => (move ? formatNumber(move.height) : []));
-  const step = createStep("accent", title, heights.join(" → "));
-  return Object.assign(step, { title: `${name}\nAssert ${assert.txid}` });
+  const links = [createMoveLink(assert), select && [" → ", createMoveLink(select)]];
+  return Object.assign(createStep("accent", title, links), { title: name });
 }
 
 /**
@@ -55,7 +73,7 @@ function createRound({ stage_name: name, assert, select }) {
  * @param {Schemas["DisputeMove"] | null | undefined} move
  */
 function createMove(tone, title, move) {
-  return move ? [createStep(tone, title, formatNumber(move.height))] : [];
+  return move ? [createStep(tone, title, createMoveLink(move))] : [];
 }
 
 /**
@@ -87,9 +105,14 @@ function createTitle({ challenge, dismiss, forfeit, disprove }) {
 
 /**
  * @param {Schemas["Dispute"]} dispute
+ * @param {Schemas["ClaimStatus"][]} claims All open claims.
  * @param {number} tip
  */
-export function renderDispute(dispute, tip) {
+export function renderDispute(dispute, claims, tip) {
+  const disputed = claims
+    .filter((claim) => claim.claimant === dispute.claimant)
+    .sort((a, b) => Number(a.is_true) - Number(b.is_true));
+  const claimLinks = createLinks(disputed.slice(0, MAX_LINKED_CLAIMS).map((claim) => claim.txid));
   const claimant = dispute.claimant ? createLink(dispute.claimant) : "an unknown claimant";
   const phases = PHASES.map((phase) => {
     const rounds = dispute.rounds.filter(
@@ -107,6 +130,8 @@ export function renderDispute(dispute, tip) {
       [createLink(dispute.challenger), " challenged ", claimant, ` in base block ${height}. `],
       "Each stage shows what is still in dispute, and the blocks of its Assert and Select.",
     ),
+    disputed.length > 0 &&
+      createElement("p.claims", `${formatCount(disputed.length, "open claim")}: `, claimLinks),
     createElement(
       "ol.phases",
       phases,
@@ -122,13 +147,14 @@ export function renderDispute(dispute, tip) {
 
 /**
  * @param {Schemas["Dispute"][]} disputes
+ * @param {Schemas["ClaimStatus"][]} claims
  * @param {number} tip
  */
-export function renderDisputes(disputes, tip) {
+export function renderDisputes(disputes, claims, tip) {
   return [
     createElement("h2", "Disputes"),
     disputes.length === 0 && createElement("p.muted", "No claim has been challenged."),
-    disputes.slice(0, MAX_DRAWN_DISPUTES).map((dispute) => renderDispute(dispute, tip)),
+    disputes.slice(0, MAX_DRAWN_DISPUTES).map((dispute) => renderDispute(dispute, claims, tip)),
     disputes.slice(MAX_DRAWN_DISPUTES).map((old) => createElement("article", createTitle(old))),
   ];
 }

@@ -69,6 +69,11 @@ export function createLink(identifier, isShort = true) {
   return Object.assign(link, { href: `#${encodeURIComponent(identifier)}`, title: identifier });
 }
 
+/** @param {string[]} identifiers */
+export function createLinks(identifiers) {
+  return identifiers.map((identifier, index) => [index > 0 && ", ", createLink(identifier)]);
+}
+
 /**
  * @param {string} text
  * @param {string} identifier

@@ -16,7 +16,12 @@ const REFRESH_INTERVAL_MS = 1000;
 const SECTIONS = {
   funds: async () => renderFunds(await fetchResource("/v1/totals")),
   settlement: async (tip) => renderSettlement(await fetchResource("/v1/settlement"), tip),
-  disputes: async (tip) => renderDisputes((await findResource("/v1/disputes")) ?? [], tip),
+  disputes: async (tip) =>
+    renderDisputes(
+      (await findResource("/v1/disputes")) ?? [],
+      await fetchResource("/v1/claims"),
+      tip,
+    ),
   claims: async (tip) => renderClaims(await fetchResource("/v1/claims"), tip),
   members: async (tip) =>
     renderMembers(

@@ -83,6 +83,14 @@ export function renderFunds(totals) {
   else if (owed > locked) badge = createBadge("bad", "Not fully backed");
   return [
     createElement("h2", "Funds ", badge),
+    totals.is_open &&
+      owed > locked &&
+      createElement(
+        "p.bad",
+        `Shortfall: ${formatNumber(owed - locked)}. Vaults of that value were spent to parties that `,
+        "the ledger did not owe, as when a false Claim is not rejected before its timeout. Such a ",
+        "Claim is no longer open.",
+      ),
     `Locked in vaults on the base ledger: ${formatNumber(locked)}`,
     createElement("div.bar", createBar("span.muted", "width", Number(locked) / scale)),
     `Recorded on the side ledger: ${formatNumber(owed)}`,

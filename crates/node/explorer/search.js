@@ -4,7 +4,8 @@
 /** @import { Content, Tone } from "./dom.js" */
 import { fetchResource, findResource } from "./api.js";
 import { renderClaim, renderClaimOutcome } from "./claims.js";
-import { renderDispute } from "./disputes.js";
+import { isSideLedgerStalled } from "./connection.js";
+import { listMoves, renderDispute } from "./disputes.js";
 import {
   createBadge,
   createDefinitions,
@@ -15,7 +16,7 @@ import {
   formatNumber,
   formatTime,
 } from "./dom.js";
-import { renderTransaction } from "./transactions.js";
+import { findWithdrawalState, renderPendingDeposit, renderTransaction } from "./transactions.js";
 
 /**
  * An operation's kind, and its parties and amount where it has them.
@@ -63,14 +64,7 @@ function summarizeOperation(operation) {
 /** @param {Summary} summary */
 async function fetchState({ kind, sender: address = "", nonce = 0, index = 0, connector }) {
   if (kind === "Withdrawal" && connector) {
-    // An exit that was posted first is listed under another nonce.
-    const path = "/v1/accounts/{address}/connectors/{txid}/{vout}";
-    const use = await findResource(path, { address, ...connector.outpoint });
-    const status = await findResource("/v1/accounts/{address}/withdrawals/{nonce}", {
-      address,
-      nonce: use?.nonce ?? nonce,
-    });
-    return status?.state ?? "unknown";
+    return (await findWithdrawalState(address, nonce, connector.outpoint)) ?? "unknown";
   }
   if (kind === "Deposit") {
     return (await findResource("/v1/vaults/{vault_index}", { vault_index: index }))?.state;
@@ -168,36 +162,87 @@ function createStatementRow({ timestamp_ms, change, cause }) {
  * @param {string} address
  * @param {string} cursor The segment that ends the page, then `.` and a statement cursor. Each is optional.
  */
-async function renderAccount(address, cursor) {
+async function renderStatement(address, cursor) {
   const [endSegment = "", start = ""] = cursor.split(".");
-  const [account, history, members] = await Promise.all([
-    fetchResource("/v1/accounts/{address}", { address }),
-    fetchResource("/v1/accounts/{address}/history", {
-      address,
-      limit: MAX_HISTORY_ROWS,
-      ...(endSegment && { before: Number(endSegment) * POSITIONS_PER_SEGMENT }),
-    }),
-    fetchResource("/v1/members"),
-  ]);
+  const history = await fetchResource("/v1/accounts/{address}/history", {
+    address,
+    limit: MAX_HISTORY_ROWS,
+    ...(endSegment && { before: Number(endSegment) * POSITIONS_PER_SEGMENT }),
+  });
   const firstSegment = Math.floor((history.next_before ?? 0) / POSITIONS_PER_SEGMENT);
   const { entries, next_start } = await fetchResource("/v1/statement", {
     account: address,
     start: start || firstSegment * CURSORS_PER_SEGMENT,
     ...(endSegment && { end: Number(endSegment) * CURSORS_PER_SEGMENT }),
   });
-  const isSlashed = members.some((it) => it.member.address === account.address && it.is_slashed);
   const headings = ["Time", "Entry", "Amount", "Fee", "Balance", "Counterparty", "Id"];
   return [
+    typeof next_start === "number" &&
+      createPageLink("Newer operations", address, `${endSegment}.${next_start}`),
+    entries.length > 0 && createTable(headings, entries.toReversed().map(createStatementRow)),
+    firstSegment > 0 && createPageLink("Older operations", address, firstSegment),
+  ];
+}
+
+/**
+ * @param {string} address
+ * @param {string} cursor
+ */
+async function renderAccount(address, cursor) {
+  const [account, members, statement] = await Promise.all([
+    fetchResource("/v1/accounts/{address}", { address }),
+    fetchResource("/v1/members"),
+    renderStatement(address, cursor).catch((error) =>
+      createElement("p.warning", `Its statement is unknown: ${error.message}`),
+    ),
+  ]);
+  const isSlashed = members.some((it) => it.member.address === account.address && it.is_slashed);
+  const staleWarning =
+    "This node gets no new side blocks. This is the last balance that it knows, and it may be out of date.";
+  return [
     createElement("h2", "Account ", isSlashed && createBadge("bad", "slashed")),
+    isSideLedgerStalled() && createElement("p.warning", staleWarning),
     createDefinitions("fields", [
       ["Address", createElement("code", account.address)],
       ["Balance", formatNumber(account.balance)],
       ["Next nonce", formatNumber(account.nonce)],
     ]),
-    typeof next_start === "number" &&
-      createPageLink("Newer operations", account.address, `${endSegment}.${next_start}`),
-    entries.length > 0 && createTable(headings, entries.toReversed().map(createStatementRow)),
-    firstSegment > 0 && createPageLink("Older operations", account.address, firstSegment),
+    statement,
+  ];
+}
+
+/** @param {string} txid */
+function listPendingVaults(txid) {
+  return fetchResource("/v1/pending-deposits/{txid}", { txid }).catch(() => []);
+}
+
+/**
+ * @param {Schemas["BaseTransaction"]} transaction
+ * @param {number} firstVout
+ * @param {number} tip
+ */
+async function renderConfirmed(transaction, firstVout, tip) {
+  const { txid, claim } = transaction;
+  // The guard answers for the games, and the rest of the result does not need it.
+  const [challenge, disputes, claims, vaults] = await Promise.all([
+    findResource("/v1/disputes/{challenge_txid}", { challenge_txid: txid }).catch(() => null),
+    findResource("/v1/disputes").then(
+      (list) => list ?? [],
+      () => [],
+    ),
+    fetchResource("/v1/claims").catch(() => []),
+    listPendingVaults(txid),
+  ]);
+  if (challenge) return renderDispute(challenge, claims, tip);
+  if (claim) {
+    const games = disputes.filter((dispute) => dispute.claimant === claim.claimant);
+    const open = claims.find((it) => it.txid === txid);
+    return open ? renderClaim(open, games, tip) : renderClaimOutcome(transaction, claim, games);
+  }
+  const game = disputes.find((dispute) => listMoves(dispute).some((move) => move.txid === txid));
+  return [
+    vaults.length > 0 && renderPendingDeposit(txid, vaults, "not credited yet"),
+    await renderTransaction(transaction, firstVout, game),
   ];
 }
 
@@ -208,24 +253,28 @@ async function renderAccount(address, cursor) {
  * @returns {Promise<Content>}
  */
 export async function renderSearchResult(query, cursor, tip) {
-  if (/^tov1/i.test(query)) return renderAccount(query, cursor);
-  if (!/^[0-9a-f]{64}$/i.test(query)) {
+  // A phone's keyboard capitalizes the first letter.
+  const id = query.toLowerCase();
+  if (id.startsWith("tov1")) return renderAccount(id, cursor);
+  if (!/^[0-9a-f]{64}$/.test(id)) {
     const message = `“${query}” is neither an address (tov1…) nor an identifier of 64 hex digits.`;
     return createElement("p.warning", message);
   }
-  const receipt = await findResource("/v1/operations/{id}", { id: query });
-  if (receipt) return renderOperation(query.toLowerCase(), receipt);
-  const dispute = await findResource("/v1/disputes/{challenge_txid}", { challenge_txid: query });
-  if (dispute) return renderDispute(dispute, tip);
+  // The base ledger comes first, because only a receipt needs a quorum.
   const firstVout = Number(cursor);
-  const transaction = await findResource("/v1/base-transactions/{txid}", {
-    txid: query,
-    first_vout: firstVout,
-  });
-  if (!transaction)
-    return createElement("p", "No operation or confirmed base transaction has this identifier.");
-  if (!transaction.claim) return renderTransaction(transaction, firstVout);
-  const open = (await fetchResource("/v1/claims")).find(({ txid }) => txid === transaction.txid);
-  if (!open) return renderClaimOutcome(transaction, transaction.claim);
-  return renderClaim(open, (await findResource("/v1/disputes")) ?? [], tip);
+  const parameters = { txid: id, first_vout: firstVout };
+  const transaction = await findResource("/v1/base-transactions/{txid}", parameters);
+  if (transaction) return renderConfirmed(transaction, firstVout, tip);
+  const vaults = await listPendingVaults(id);
+  if (vaults.length > 0) return renderPendingDeposit(id, vaults, "Waiting for a block");
+  let receipt;
+  try {
+    receipt = await findResource("/v1/operations/{id}", { id });
+  } catch (error) {
+    const text =
+      "No confirmed base transaction has this identifier, and the side log is unavailable";
+    return createElement("p.warning", `${text}: ${/** @type {Error} */ (error).message}`);
+  }
+  if (receipt) return renderOperation(id, receipt);
+  return createElement("p", "No operation or confirmed base transaction has this identifier.");
 }

@@ -6,14 +6,15 @@ use axum::routing::get;
 use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{
     ApiError, BaseOutput, BaseTransaction, ClaimOutcome, ClaimState, ErrorCode, MAX_LISTED_OUTPUTS,
-    OutputQuery, route,
+    OutputQuery, PostedExit, route,
 };
 use tovana_chain::{Follower, StoreError, ToBitcoin, ToProtocol};
 use tovana_guard::run_public_read;
 use tovana_keys::format_base_address;
 use tovana_ledger::{Queries, VaultStatus};
-use tovana_protocol::base::{OutPoint, Transaction, Txid};
+use tovana_protocol::base::{OutPoint, Tag, Transaction, Txid};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
+use tovana_protocol::{NetworkId, Operation, decode};
 
 use crate::replica_process::ReplicaContext;
 
@@ -56,14 +57,45 @@ fn read_transaction(
             spender: find_spender(base, OutPoint { txid, vout })?,
         });
     }
+    let ledger = &context.replica.get_view().state;
     Ok(Some(BaseTransaction {
         txid,
         height: confirmation.position.height,
         is_final: confirmation.is_final,
         output_count: transaction.outputs.len(),
         outputs,
-        claim: read_claim(base, &context.replica.get_view().state, txid, &transaction)?,
+        claim: read_claim(base, ledger, txid, &transaction)?,
+        exits: read_exits(base, &ledger.get_config().network_id, &transaction)?,
     }))
+}
+
+fn read_exits(
+    base: &Follower,
+    network_id: &NetworkId,
+    transaction: &Transaction,
+) -> Result<Vec<PostedExit>, StoreError> {
+    let Some(Tag::Operations(operations)) = Tag::from_transaction(transaction) else {
+        return Ok(Vec::new());
+    };
+    let mut exits = Vec::new();
+    for bytes in &operations {
+        if let Ok(Operation::Signed(signed)) = decode(bytes)
+            && let Some(withdrawal) = signed.action.get_withdrawal()
+            && signed.verify_signature(network_id)
+        {
+            let connector = withdrawal.connector.outpoint;
+            exits.push(PostedExit {
+                sender: signed.sender,
+                nonce: signed.nonce,
+                amount: withdrawal.amount,
+                fee: withdrawal.fee,
+                destination: format_base_address(withdrawal.destination),
+                connector,
+                payout: find_spender(base, connector)?,
+            });
+        }
+    }
+    Ok(exits)
 }
 
 fn read_claim(

@@ -11,7 +11,8 @@ use tovana_ledger::schedule::get_settled_position;
 use tovana_ledger::{
     MemberStatus, Queries, StandingWatcher, VaultStatus, WithdrawalId, WithdrawalState,
 };
-use tovana_protocol::{Address, EraStart, VaultIndex};
+use tovana_protocol::base::Txid;
+use tovana_protocol::{Address, EraStart, Vault, VaultIndex};
 use tovana_replica::{LedgerSource, build_ledger_router};
 use tovana_state::Tree;
 
@@ -21,7 +22,7 @@ use crate::{Context, Service};
 const MAX_LISTED_CLAIMS: usize = 32_768;
 
 /// The routes that the guard answers from its settled ledger while no quorum extends the log.
-pub(crate) const LEDGER_PATHS: [&str; 12] = [
+pub(crate) const LEDGER_PATHS: [&str; 13] = [
     route::GET_ACCOUNT.path,
     route::GET_ACCOUNT_PROOF.path,
     route::LIST_ACCOUNTS.path,
@@ -30,6 +31,7 @@ pub(crate) const LEDGER_PATHS: [&str; 12] = [
     route::GET_CONNECTOR_USE.path,
     route::GET_PAYMENT_RECORD.path,
     route::GET_VAULT.path,
+    route::LIST_PENDING_VAULTS.path,
     route::LIST_MEMBERS.path,
     route::LIST_STANDING_WATCHERS.path,
     route::GET_TOTALS.path,
@@ -71,6 +73,7 @@ pub(crate) fn build_routes(source: LedgerSource) -> Router {
     Router::new()
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
         .route(route::GET_VAULT.path, get(get_vault))
+        .route(route::LIST_PENDING_VAULTS.path, get(list_pending_vaults))
         .route(
             route::LIST_MEMBERS.path,
             get(async |State(source)| scan_ledger(&source, list_members).await),
@@ -120,10 +123,21 @@ async fn get_vault(
     Ok(Json(api::VaultStatus { vault: record.vault, state }))
 }
 
+async fn list_pending_vaults(
+    State(source): State<LedgerSource>,
+    Path(txid): Path<Txid>,
+) -> ApiResult<Vec<Vault>> {
+    let list_vaults = move |ledger: &Tree| {
+        let vaults = ledger.list_registered_vaults().map(|record| record.vault);
+        vaults.filter(|vault| vault.outpoint.txid == txid).collect()
+    };
+    scan_ledger(&source, list_vaults).await
+}
+
 /// Runs a scan of the ledger off the async threads.
 async fn scan_ledger<T: Send + 'static>(
     source: &LedgerSource,
-    scan: fn(&Tree) -> T,
+    scan: impl FnOnce(&Tree) -> T + Send + 'static,
 ) -> ApiResult<T> {
     let result = run_public_read(&source.get_ledger()?.0, move |ledger| Ok(scan(ledger))).await;
     result.map(Json).map_err(|error| ApiError::new(ErrorCode::Unavailable, format!("{error:#}")))
