@@ -21,14 +21,14 @@ A browser makes its own TLS connections, so it cannot check a member's endorseme
 
 ## The toolchain
 
-conda-forge has the wasm32 standard library for Rust 1.94 and 1.96, but not for 1.95, which the project uses. `.ci/wasm` installs 1.96
-beside it, and Clang for libsecp256k1. A compile alone would accept `Instant::now`, so the script also runs Clippy with those methods disallowed.
+conda-forge has the wasm32 standard library for Rust 1.94 and 1.96, but not for 1.95, which the project uses. `.ci/wasm` first installed 1.96
+beside it, and now builds the library from source, as [the web wallet's entry](web-wallet.md) explains. It installs Clang for libsecp256k1. A compile alone would accept `Instant::now`, so the script also runs Clippy with those methods disallowed.
 
 ## Evidence
 
 One run of a throwaway `wasm-bindgen` module in Node.js, against a devnet of era 2: it read the registry from the base ledger, verified
 an account proof, made a transfer, received it from the payment stream, and read a statement. The module had 4.5 MB at `opt-level = 1`.
-No browser has run it, no committee changed during the run, and CI builds the code without running it.
+`clients/tests` now runs the real module in Chromium, also across a committee change.
 
 ## The event stream parser
 

@@ -33,7 +33,7 @@ pub use dispute::*;
 pub use error::*;
 pub use exit::*;
 pub use ledger::*;
-pub use network::{Devnet, Network, NodeEntry};
+pub use network::{Currency, Devnet, Network, NodeEntry};
 #[cfg(not(target_family = "wasm"))]
 pub use network_file::NetworkError;
 pub use openapi::{DocumentBuilder, build_openapi_document};

@@ -15,6 +15,8 @@ pub struct Network {
     pub base_url: String,
     /// The base ledger's test controls.
     pub base_admin_url: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<Currency>,
     pub devnet: Option<Devnet>,
     pub nodes: Vec<NodeEntry>,
     pub genesis: Genesis,
@@ -28,6 +30,16 @@ pub struct NodeEntry {
     pub api_url: String,
     /// The consensus port. Watchers have none.
     pub p2p_address: Option<SocketAddr>,
+}
+
+/// How the web wallet shows amounts. The ledgers know only minor units.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Currency {
+    /// Three letters, as in ISO 4217, such as `USD`.
+    pub code: String,
+    /// One unit of the currency is `10^decimals` minor units.
+    pub decimals: u8,
 }
 
 /// The funded accounts of a test network. Anyone who reads this can spend from all of them.

@@ -10,6 +10,7 @@ mod output;
 mod output_queue;
 mod process;
 mod time_argument;
+mod web_wallet;
 
 use std::process::ExitCode;
 

@@ -42,7 +42,7 @@ pub use submission::{Inclusion, Resolution, Submission};
 pub use takeovers::Takeovers;
 #[cfg(not(target_family = "wasm"))]
 pub use tovana_api::NetworkError;
-pub use tovana_api::{self as api, BodyError, Devnet, Network, NodeEntry, read_body};
+pub use tovana_api::{self as api, BodyError, Currency, Devnet, Network, NodeEntry, read_body};
 pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{

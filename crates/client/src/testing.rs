@@ -36,6 +36,7 @@ pub fn build_offline_client() -> Client {
         version: FormatVersion::V1,
         base_url: String::new(),
         base_admin_url: None,
+        currency: None,
         devnet: None,
         nodes: nodes.collect(),
         genesis,

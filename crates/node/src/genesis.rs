@@ -116,6 +116,7 @@ impl GenesisPlan {
             version: FormatVersion::V1,
             base_url: self.base_url,
             base_admin_url: None,
+            currency: None,
             devnet: None,
             nodes: seated().map(|(party, _)| party.candidate.build_entry()).collect(),
             genesis,

@@ -50,7 +50,7 @@ pub use request::{Kind, Payee, Request, ResumeOptions, Terms};
 pub use signer::Signer;
 #[cfg(all(feature = "sqlite", not(target_family = "wasm")))]
 pub use sqlite::{Database, SqliteEngine, SqliteStore};
-pub use store::{MemoryStore, Store};
+pub use store::{MemoryStore, Store, get_stage};
 pub use transport::{
     AccountView, ExecutedAction, KeyRead, Payout, RecordedWithdrawal, Submitted, Transport,
     UnpaidWithdrawal,

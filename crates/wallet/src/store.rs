@@ -44,7 +44,7 @@ pub trait Store {
 }
 
 /// Returns a number that [`Store::save_record`] never lowers.
-pub(crate) fn get_stage(record: &Record) -> u8 {
+pub fn get_stage(record: &Record) -> u8 {
     u8::from(record.is_finished()) + u8::from(!record.needs_resume())
 }
 

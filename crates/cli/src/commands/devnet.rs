@@ -12,6 +12,7 @@ use tovana_protocol::{Amount, Parameters};
 use crate::era_flags::EraFlags;
 use crate::output::print_progress;
 use crate::process::wait_for_shutdown;
+use crate::web_wallet;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,6 +35,10 @@ pub struct Arguments {
     /// or --era-3 upgrades it.
     #[arg(long, value_name = "DIR", default_value = "devnet")]
     data_dir: PathBuf,
+    /// The built web wallet, which the devnet serves on loopback [default: clients/web/dist in the
+    /// source tree, if it exists]
+    #[arg(long, value_name = "DIR")]
+    web_wallet: Option<PathBuf>,
     /// Determines every key.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -55,12 +60,22 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let bundle_directory = web_wallet::find_bundle(arguments.web_wallet.as_deref())?;
+    let data_directory = arguments.data_dir.clone();
     let config = arguments.build_config()?;
     let network_file = config.get_network_file();
     let serve = async {
         let devnet = Devnet::start(config).await?;
         print_progress(format!("The devnet is ready: {}", network_file.display()));
         print_progress(format!("Explorer and API: {}", devnet.network.nodes[0].api_url));
+        print_progress(match &bundle_directory {
+            Some(bundle) => {
+                let url =
+                    web_wallet::start_server(bundle, &devnet.network, &data_directory).await?;
+                format!("Web wallet: {url}")
+            }
+            None => "The web wallet is not built; see docs/web-wallet.md".to_owned(),
+        });
         // Users kill nodes to see the rest carry on, so one exit does not stop the devnet.
         while !devnet.list_running_nodes().is_empty() {
             tracing::warn!("{:#}", devnet.wait_for_crash().await);

@@ -7,6 +7,8 @@ use std::io;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Sequence, Transaction, TxIn, TxOut, absolute, transaction};
+use futures::FutureExt as _;
+use futures::future::BoxFuture;
 use tovana_base_client::{Coin, MAX_INPUT_COUNT};
 use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::Amount;
@@ -14,7 +16,8 @@ use tovana_protocol::Amount;
 use super::Wallet;
 use crate::ClientError;
 
-pub(super) type ReservedCoins = Arc<dyn Fn() -> io::Result<Vec<OutPoint>> + Send + Sync>;
+pub(super) type ReservedCoins =
+    Arc<dyn Fn() -> BoxFuture<'static, io::Result<Vec<OutPoint>>> + Send + Sync>;
 
 #[derive(Clone, Copy)]
 pub(super) struct OwnedCoin {
@@ -32,11 +35,13 @@ impl Wallet {
     /// `list` returns the inputs of the caller's unfinished transactions. No payment, fee bump, post
     /// or connector then spends them.
     #[must_use]
-    pub fn with_reserved_coins(
+    pub fn with_reserved_coins<
+        Coins: Future<Output = io::Result<Vec<OutPoint>>> + Send + 'static,
+    >(
         self,
-        list: impl Fn() -> io::Result<Vec<OutPoint>> + Send + Sync + 'static,
+        list: impl Fn() -> Coins + Send + Sync + 'static,
     ) -> Self {
-        Self { reserved_coins: Arc::new(list), ..self }
+        Self { reserved_coins: Arc::new(move || list().boxed()), ..self }
     }
 
     /// The key that receives change, and that owns the inputs of a deposit.
@@ -142,12 +147,13 @@ impl Wallet {
         Ok(sum_coins(&self.list_unreserved_coins().await?))
     }
 
-    pub fn list_reserved_coins(&self) -> Result<Vec<OutPoint>, ClientError> {
-        (self.reserved_coins)().map_err(ClientError::ReservedCoins)
+    pub async fn list_reserved_coins(&self) -> Result<Vec<OutPoint>, ClientError> {
+        (self.reserved_coins)().await.map_err(ClientError::ReservedCoins)
     }
 
     pub(super) async fn list_unreserved_coins(&self) -> Result<Vec<OwnedCoin>, ClientError> {
-        let (mut coins, reserved) = (self.list_owned_coins().await?, self.list_reserved_coins()?);
+        let (mut coins, reserved) =
+            (self.list_owned_coins().await?, self.list_reserved_coins().await?);
         coins.retain(|owned| !reserved.contains(&owned.coin.outpoint));
         Ok(coins)
     }

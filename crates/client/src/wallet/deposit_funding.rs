@@ -153,7 +153,7 @@ impl<'a> Funding<'a> {
         let vout = self.deposit.response.certificates.len() as u32;
         let outpoint = OutPoint { txid: self.transaction.compute_txid(), vout };
         let mut change = self.build_coin(outpoint, self.deposit.terms.change_amount);
-        let (reserved, mut earlier_fee) = (self.wallet.list_reserved_coins()?, Amount::ZERO);
+        let (reserved, mut earlier_fee) = (self.wallet.list_reserved_coins().await?, Amount::ZERO);
         loop {
             let Some(spend) = base.get_spend(change.coin.outpoint).await? else { break };
             let Some(child) = base.get_transaction(spend.txid).await? else { break };

@@ -52,7 +52,7 @@ impl Wallet {
             keys,
             next_nonce: None,
             salt: InstanceSalt::generate(),
-            reserved_coins: std::sync::Arc::new(|| Ok(Vec::new())),
+            reserved_coins: std::sync::Arc::new(|| Box::pin(async { Ok(Vec::new()) })),
         }
     }
 

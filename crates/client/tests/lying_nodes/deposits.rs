@@ -513,7 +513,8 @@ async fn deposit_whose_parent_was_dropped_is_not_reported_as_failed() {
 async fn fee_bump_and_payment_spend_no_reserved_coin() {
     let mut fixture = Fixture::start().await;
     let reserved = fixture.wallet.list_coins().await.unwrap()[0].outpoint;
-    fixture.wallet = fixture.wallet.clone().with_reserved_coins(move || Ok(vec![reserved]));
+    fixture.wallet =
+        fixture.wallet.clone().with_reserved_coins(move || async move { Ok(vec![reserved]) });
     // An exit's post and a connector are signed by this call too.
     assert!(fixture.wallet.sign_base_payment(Vec::new(), FEE, &[]).await.is_err());
     fixture.admin.request_coins(vec![build_coin(200, AMOUNT.0 + FEE.0)]).await.unwrap();

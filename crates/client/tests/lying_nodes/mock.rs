@@ -178,6 +178,7 @@ pub async fn start_network_in_era(
         version: FormatVersion::V1,
         base_url,
         base_admin_url: None,
+        currency: None,
         devnet: None,
         nodes,
         genesis,

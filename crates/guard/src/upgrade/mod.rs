@@ -443,6 +443,7 @@ mod tests {
                 version: FormatVersion::V1,
                 base_url: String::new(),
                 base_admin_url: None,
+                currency: None,
                 devnet: None,
                 nodes: Vec::new(),
                 genesis: network.genesis,

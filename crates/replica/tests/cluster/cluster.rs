@@ -207,6 +207,7 @@ impl Cluster {
             version: FormatVersion::V1,
             base_url: self.base.get_url(),
             base_admin_url: None,
+            currency: None,
             devnet: None,
             nodes: indexes.into_iter().map(|index| describe(&self.nodes[index])).collect(),
             genesis: self.ledger.genesis.clone(),

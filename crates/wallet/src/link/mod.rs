@@ -169,10 +169,23 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         destination: OutputKey,
         on_event: OnEvent<'_>,
     ) -> Result<Report, Error> {
+        self.exit_link_with_store(link, destination, MemoryStore::default(), on_event).await
+    }
+
+    /// Like [`Self::exit_link`], with a `store` for the link's account. A program that passes its
+    /// own type of store compiles the engine only once.
+    pub async fn exit_link_with_store(
+        &self,
+        link: &Link,
+        destination: OutputKey,
+        store: impl Store,
+        on_event: OnEvent<'_>,
+    ) -> Result<Report, Error> {
         let request =
             Request::new(Kind::Exit, vec![Terms::new(Payee::Base(destination), Amount::ZERO)]);
         let request = Request { key: Some(EXIT_KEY.to_owned()), is_whole_balance: true, ..request };
-        self.open_link(link)?.pay(request, on_event).await
+        let Engine { transport, signer, .. } = self.open_link(link)?;
+        Engine::new(store, transport, signer).pay(request, on_event).await
     }
 
     fn derive_link(&self, record: &Record) -> Option<Link> {

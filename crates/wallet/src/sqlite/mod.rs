@@ -41,8 +41,9 @@ impl SqliteEngine {
     pub fn open(store: SqliteStore, wallet: Wallet) -> Self {
         let database = store.0.clone();
         let wallet = wallet.with_reserved_coins(move || {
-            let records = database.read_blocking(read_unfinished).map_err(std::io::Error::other)?;
-            Ok(records.iter().flat_map(Record::list_reserved_coins).collect())
+            let records = database.read_blocking(read_unfinished).map_err(std::io::Error::other);
+            let list_coins = |it: Vec<_>| it.iter().flat_map(Record::list_reserved_coins).collect();
+            std::future::ready(records.map(list_coins))
         });
         let keys = wallet.get_keys().clone();
         Self::new(store, ClientTransport::new(wallet), keys)

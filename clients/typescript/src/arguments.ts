@@ -1,0 +1,85 @@
+/** Checks of the arguments that WebAssembly would otherwise convert without an error. */
+
+import { TovanaError } from "./errors.js";
+import type { Request, Row } from "./types.js";
+
+const MAX_U64 = 2n ** 64n - 1n;
+const MAX_U32 = 2 ** 32 - 1;
+
+export function buildArgumentError(name: string, value: unknown, expected: string): TovanaError {
+  const isShown = typeof value === "bigint" || typeof value === "number";
+  const actual = isShown ? `the ${typeof value} ${value}` : `of type ${typeof value}`;
+  return new TovanaError({
+    code: "invalid_argument",
+    message: `${name} is ${actual}; expected ${expected}`,
+  });
+}
+
+export function checkText(name: string, value: unknown): string {
+  if (typeof value !== "string") throw buildArgumentError(name, value, "a string");
+  return value;
+}
+
+export function checkBigInt(name: string, value: unknown, min = 0n): bigint {
+  if (typeof value !== "bigint" || value < min || value > MAX_U64) {
+    throw buildArgumentError(name, value, `a bigint from ${min} to ${MAX_U64}`);
+  }
+  return value;
+}
+
+export function checkCount(name: string, value: unknown): number {
+  if (typeof value !== "number" || !Number.isInteger(value) || value < 1 || value > MAX_U32) {
+    throw buildArgumentError(name, value, `a whole number from 1 to ${MAX_U32}`);
+  }
+  return value;
+}
+
+/** Returns Unix time in milliseconds. */
+export function checkDate(name: string, value: unknown): bigint {
+  if (!(value instanceof Date) || Number.isNaN(value.getTime())) {
+    throw buildArgumentError(name, value, "a valid Date");
+  }
+  return BigInt(Math.max(0, value.getTime()));
+}
+
+export function checkOptional<T>(
+  name: string,
+  value: unknown,
+  check: (name: string, value: unknown) => T,
+): T | undefined {
+  return value === undefined ? undefined : check(name, value);
+}
+
+export function checkList<T>(name: string, value: T[]): T[] {
+  if (!Array.isArray(value)) throw buildArgumentError(name, value, "an array");
+  return value;
+}
+
+/** Returns the JSON that the module reads. `address` is the payee of a deposit. */
+export function encodeRequest(request: Request, address: string): string {
+  const fields: Partial<Record<"amount" | "fee" | "maxFee" | "request" | "kind", unknown>> =
+    request;
+  const encodeAmount = (name: "amount" | "fee" | "maxFee") =>
+    checkOptional(name, fields[name], checkBigInt)?.toString();
+  let rows: Row[] = [];
+  if (request.kind === "deposit") rows = [{ payee: address, amount: request.amount }];
+  else if ("rows" in request) rows = checkList("rows", request.rows);
+  return JSON.stringify({
+    kind: checkText("kind", request.kind),
+    rows: rows.map(encodeRow),
+    amount: encodeAmount("amount"),
+    request: checkOptional("request", fields.request, checkText),
+    idempotencyKey: checkOptional("idempotencyKey", request.idempotencyKey, checkText),
+    fee: encodeAmount("fee"),
+    maxFee: encodeAmount("maxFee"),
+    allowEqual: request.allowEqual === true,
+  });
+}
+
+function encodeRow({ payee, amount, reference = "" }: Row, index: number): string[] {
+  return [
+    checkText(`payee at index ${index}`, payee),
+    amount === "all" ? amount : checkBigInt(`amount at index ${index}`, amount, 1n).toString(),
+    checkText(`reference at index ${index}`, reference),
+  ];
+}

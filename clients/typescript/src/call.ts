@@ -1,0 +1,54 @@
+/** Runs the functions of the WebAssembly module, and converts their errors. */
+
+import { TovanaError } from "./errors.js";
+import type { CallOptions, ErrorFields, Progress } from "./types.js";
+
+interface Call {
+  aborted: Promise<unknown>;
+  onEvent: (progress: Progress) => void;
+}
+
+export async function runCall<T>(
+  { signal, onProgress }: CallOptions,
+  start: (call: Call) => Promise<unknown>,
+): Promise<T> {
+  signal?.throwIfAborted();
+  const controller = new AbortController();
+  const forwardAbort = () => controller.abort(signal?.reason);
+  const call: Call = {
+    aborted: new Promise((resolve) => controller.signal.addEventListener("abort", resolve)),
+    onEvent(progress) {
+      try {
+        onProgress?.(progress);
+      } catch (error) {
+        controller.abort(error);
+      }
+    },
+  };
+  signal?.addEventListener("abort", forwardAbort);
+  try {
+    const result = await start(call);
+    controller.signal.throwIfAborted();
+    return result as T;
+  } catch (error) {
+    controller.signal.throwIfAborted();
+    throw convertError(error);
+  } finally {
+    signal?.removeEventListener("abort", forwardAbort);
+    // The module frees its handlers of `aborted` only when that promise settles.
+    controller.abort();
+  }
+}
+
+// eslint-disable-next-line @typescript-eslint/no-unnecessary-type-parameters -- The module's results are untyped.
+export function runSync<T>(run: () => unknown): T {
+  try {
+    return run() as T;
+  } catch (error) {
+    throw convertError(error);
+  }
+}
+
+function convertError(error: unknown): unknown {
+  return error instanceof Error ? error : new TovanaError(error as ErrorFields);
+}

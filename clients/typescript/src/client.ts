@@ -1,0 +1,167 @@
+import * as native from "../wasm/tovana.js";
+import {
+  checkBigInt,
+  checkCount,
+  checkDate,
+  checkList,
+  checkOptional,
+  checkText,
+} from "./arguments.js";
+import { runCall, runSync } from "./call.js";
+import { loadModule } from "./offline.js";
+import { type Statement, wrapStatement } from "./statement.js";
+import type { Account, CallOptions, LinkStatus, Payment, RequestPayment } from "./types.js";
+
+export interface ClientOptions extends CallOptions {
+  /** Limits each request. The default is 30,000. */
+  timeoutMs?: number;
+  /** The result of an earlier client's `exportCache`. The client trusts it, like the network file. */
+  cache?: string;
+  /** Accepts a takeover by each of these committees. Whoever supplies a digest can forge receipts. */
+  trustedCommittees?: string[];
+}
+
+/** `cursor` and `start` are inclusive, and `end` is exclusive. No `account` selects all. */
+export interface StatementFilter extends CallOptions {
+  account?: string;
+  txid?: string;
+  cursor?: bigint;
+  start?: Date;
+  end?: Date;
+}
+
+/** Reaches a network through any of its nodes, and verifies their answers. */
+export class Client {
+  readonly networkId: string;
+  readonly era: number;
+  /** @internal */
+  readonly native: native.Client;
+
+  /** @internal */
+  constructor(client: native.Client) {
+    this.native = client;
+    this.networkId = client.getNetworkId();
+    this.era = client.getEra();
+  }
+
+  /** `network` is the text of the trusted `network.toml`. */
+  static async connect(network: string, options: ClientOptions = {}): Promise<Client> {
+    const { timeoutMs = 30_000, cache, trustedCommittees = [] } = options;
+    await loadModule();
+    return new Client(
+      await runCall(options, (call) =>
+        native.Client.connect(
+          checkText("network", network),
+          checkCount("timeoutMs", timeoutMs),
+          checkTexts("trustedCommittees", trustedCommittees),
+          checkOptional("cache", cache, checkText),
+          call,
+        ),
+      ),
+    );
+  }
+
+  /** Returns the committees and watchers that the client has verified, for a faster `connect`. */
+  exportCache(): string {
+    return this.native.exportCache();
+  }
+
+  /** Fails with the code `unproved` if no node proves the account, unless `allowUnproved` is set. */
+  getAccount(
+    address: string,
+    options: CallOptions & { allowUnproved?: boolean } = {},
+  ): Promise<Account> {
+    return runCall(options, (call) =>
+      this.native.getAccount(checkText("address", address), options.allowUnproved === true, call),
+    );
+  }
+
+  /** Returns the JSON text that `verifyReceipt` and `tovana wallet verify` check. */
+  getReceipt(operationId: string, options: CallOptions = {}): Promise<string | undefined> {
+    return runCall(options, (call) =>
+      this.native.getReceipt(checkText("operationId", operationId), call),
+    );
+  }
+
+  /** Returns the receipt's operation identifier. It sends a request only to confirm a takeover. */
+  verifyReceipt(receipt: string, options: CallOptions = {}): Promise<string> {
+    return runCall(options, (call) =>
+      this.native.verifyReceipt(checkText("receipt", receipt), call),
+    );
+  }
+
+  /** Returns the total fee of one batch with a transfer to each of `recipients`. */
+  quoteTransferFee(recipients: string[], options: CallOptions = {}): Promise<bigint> {
+    return runCall(options, (call) =>
+      this.native.quoteTransferFee(checkTexts("recipients", recipients), call),
+    );
+  }
+
+  /** Returns the payer's fee for each of `withdrawalCount` withdrawals in one batch. */
+  quoteWithdrawalFee(withdrawalCount = 1, options: CallOptions = {}): Promise<bigint> {
+    return runCall(options, (call) =>
+      this.native.quoteWithdrawalFee(checkCount("withdrawalCount", withdrawalCount), call),
+    );
+  }
+
+  /** Reads the state of anyone's payment link. */
+  readLink(link: string, options: CallOptions = {}): Promise<LinkStatus> {
+    return runCall(options, (call) => this.native.readLink(checkText("link", link), call));
+  }
+
+  /** Returns the transfer that has paid the payment request `request` in full, if there is one. */
+  findRequestPayment(request: string, options: CallOptions = {}): Promise<RequestPayment | null> {
+    return runCall(options, (call) =>
+      this.native.findRequestPayment(checkText("request", request), call),
+    );
+  }
+
+  /** Yields each transfer to `recipient` whose position is above `after`, without end. */
+  async *streamPayments(
+    recipient: string,
+    options: CallOptions & { after?: bigint } = {},
+  ): AsyncGenerator<Payment, never> {
+    const after = checkBigInt("after", options.after ?? 0n);
+    const stream = runSync<native.PaymentStream>(() =>
+      this.native.streamPayments(checkText("recipient", recipient), after),
+    );
+    try {
+      for (;;) yield await runCall<Payment>(options, (call) => stream.receivePayment(call));
+    } finally {
+      stream.free();
+    }
+  }
+
+  /** The statement ends at `filter.end`, or at the newest block. */
+  async readStatement(filter: StatementFilter = {}): Promise<Statement> {
+    return wrapStatement(await this.#openStatement(filter), false, filter);
+  }
+
+  /** Like `readStatement`, but waits for new entries and never ends. */
+  async followStatement(filter: Omit<StatementFilter, "end"> = {}): Promise<Statement> {
+    return wrapStatement(await this.#openStatement(filter), true, filter);
+  }
+
+  /** Returns the bytes of the CSV file of `tovana wallet statement`. */
+  async exportStatement(filter: StatementFilter = {}): Promise<Uint8Array<ArrayBuffer>> {
+    const statement = await this.#openStatement(filter);
+    return runCall(filter, (call) => statement.readCsv(call));
+  }
+
+  #openStatement(filter: StatementFilter): Promise<native.Statement> {
+    return runCall(filter, (call) =>
+      this.native.openStatement(
+        checkOptional("account", filter.account, checkText),
+        checkOptional("txid", filter.txid, checkText),
+        checkBigInt("cursor", filter.cursor ?? 0n),
+        checkOptional("start", filter.start, checkDate),
+        checkOptional("end", filter.end, checkDate),
+        call,
+      ),
+    );
+  }
+}
+
+function checkTexts(name: string, texts: string[]): string[] {
+  return checkList(name, texts).map((text, index) => checkText(`${name} at index ${index}`, text));
+}

@@ -1,0 +1,307 @@
+import { openStore } from "#platform";
+import * as native from "../wasm/tovana.js";
+import { checkBigInt, checkCount, checkOptional, checkText, encodeRequest } from "./arguments.js";
+import { runCall, runSync } from "./call.js";
+import type { Client } from "./client.js";
+import { TovanaError } from "./errors.js";
+import { deriveAddress, parseLink } from "./offline.js";
+import type { Store } from "./store.js";
+import type {
+  Account,
+  BaseBalance,
+  CallOptions,
+  LinkResult,
+  LinkStatus,
+  Operation,
+  PaymentRequest,
+  Plan,
+  Quote,
+  Request,
+  Row,
+  StoredOperation,
+} from "./types.js";
+
+export interface WalletOptions {
+  /** Node.js needs it, and processes may share it. A browser uses IndexedDB. It holds no secret. */
+  stateDirectory?: string;
+  /** In era 1, whose ledger records no keys, accepts keys that only this store knows. */
+  allowLocalKeys?: boolean;
+}
+
+interface PaymentOptions extends CallOptions {
+  idempotencyKey: string;
+}
+
+/**
+ * One account. A call that moves money returns its paid operation, or throws. After any exception
+ * or crash, repeat the call with the same `idempotencyKey`.
+ */
+export class Wallet {
+  readonly client: Client;
+  readonly address: string;
+  readonly baseAddress: string;
+  readonly #native: native.Wallet;
+  readonly #store: Store;
+  readonly #stateDirectory: string | undefined;
+
+  /** @internal */
+  constructor(
+    client: Client,
+    address: string,
+    wallet: native.Wallet,
+    store: Store,
+    stateDirectory?: string,
+  ) {
+    this.client = client;
+    this.address = address;
+    this.#stateDirectory = stateDirectory;
+    this.baseAddress = wallet.getBaseAddress();
+    this.#native = wallet;
+    this.#store = store;
+  }
+
+  /** Restores the keys of `mnemonic`, which are those of `tovana wallet`. */
+  static async open(
+    client: Client,
+    mnemonic: string,
+    options: WalletOptions = {},
+  ): Promise<Wallet> {
+    const address = deriveAddress(mnemonic);
+    const directory = checkOptional("stateDirectory", options.stateDirectory, checkText);
+    const store = await openAccountStore(client, address, directory);
+    const allowsLocalKeys = options.allowLocalKeys === true;
+    const wallet = runSync<native.Wallet>(
+      () => new native.Wallet(client.native, mnemonic, store, allowsLocalKeys),
+    );
+    return new Wallet(client, address, wallet, store, directory);
+  }
+
+  /** Closes the store. Calls that are still running then fail, and their payments stay open. */
+  close(): Promise<void> {
+    return this.#store.close();
+  }
+
+  getAccount(options: CallOptions & { allowUnproved?: boolean } = {}): Promise<Account> {
+    return this.client.getAccount(this.address, options);
+  }
+
+  /** The base server reports it without a proof. */
+  getBaseBalance(options: CallOptions = {}): Promise<BaseBalance> {
+    return runCall(options, (call) => this.#native.readBaseBalance(call));
+  }
+
+  /** Returns once the transfer is final. */
+  sendPayment(
+    recipient: string,
+    amount: bigint | "all",
+    options: PaymentOptions & { reference?: string },
+  ): Promise<Operation> {
+    return this.sendBatch([{ payee: recipient, amount, reference: options.reference }], options);
+  }
+
+  /** Pays the unpaid `rows`. The result has them in the same order. */
+  sendBatch(rows: Row[], options: PaymentOptions): Promise<Operation> {
+    return this.#pay({ kind: "transfer", rows }, options);
+  }
+
+  /** Deposits the coins of `baseAddress`, and waits for the credit. `fee` rises up to `maxFee`. */
+  makeDeposit(
+    amount: bigint,
+    options: PaymentOptions & { fee?: bigint; maxFee?: bigint },
+  ): Promise<Operation> {
+    return this.#pay(
+      { kind: "deposit", amount, fee: options.fee, maxFee: options.maxFee },
+      options,
+    );
+  }
+
+  /** Waits for the final payout. It forces the exit if no operator pays, or at once with `isForced`. */
+  makeWithdrawal(
+    destination: string,
+    amount: bigint | "all",
+    options: PaymentOptions & { reference?: string; fee?: bigint; isForced?: boolean },
+  ): Promise<Operation> {
+    return this.withdrawBatch(
+      [{ payee: destination, amount, reference: options.reference }],
+      options,
+    );
+  }
+
+  /** Like `makeWithdrawal`, for up to 4,096 payouts. `fee` applies to each. */
+  withdrawBatch(
+    rows: Row[],
+    options: PaymentOptions & { fee?: bigint; isForced?: boolean },
+  ): Promise<Operation> {
+    return this.#pay(
+      { kind: options.isForced ? "exit" : "withdrawal", rows, fee: options.fee },
+      options,
+    );
+  }
+
+  /** Returns a request to pay this account. It needs no network. */
+  createPaymentRequest({
+    amount,
+    reference = "",
+  }: { amount?: bigint; reference?: string } = {}): PaymentRequest {
+    return runSync(() =>
+      this.#native.createPaymentRequest(
+        checkOptional("amount", amount, checkBigInt),
+        checkText("reference", reference),
+      ),
+    );
+  }
+
+  /** The request's own identifier is the key. `amount` is needed if the request has none. */
+  async payRequest(
+    request: string,
+    options: Partial<PaymentOptions> & { amount?: bigint } = {},
+  ): Promise<Operation> {
+    const { amount, idempotencyKey } = options;
+    const plan = await this.prepareOperation(
+      { kind: "request", request, amount, idempotencyKey },
+      options,
+    );
+    checkText("idempotencyKey, which a request without an identifier needs,", plan.idempotencyKey);
+    return requirePaid(await plan.execute(options));
+  }
+
+  /** Funds a payment link, and returns its text. The same key and amount give the same link. */
+  async createLink(amount: bigint, options: PaymentOptions): Promise<string> {
+    return checkText("link", (await this.#pay({ kind: "link", amount }, options)).link);
+  }
+
+  /** Moves the link's amount to this account, unless another has it. It is safe to repeat. */
+  collectLink(link: string, options: CallOptions = {}): Promise<LinkResult> {
+    return this.#spendLink(link, false, options);
+  }
+
+  /** Takes back the funds of an own link, unless it is collected first. It is safe to repeat. */
+  cancelLink(link: string, options: CallOptions = {}): Promise<LinkResult> {
+    return this.#spendLink(link, true, options);
+  }
+
+  /** Withdraws a link's funds with no operator. It is safe to repeat with the same `destination`. */
+  async exitLink(link: string, destination: string, options: CallOptions = {}): Promise<Operation> {
+    const store = await openAccountStore(
+      this.client,
+      parseLink(link).address,
+      this.#stateDirectory,
+    );
+    const exit = runCall<Operation>(options, (call) =>
+      this.#native.exitLink(link, checkText("destination", destination), store, call),
+    );
+    return requirePaid(await exit.finally(() => store.close()));
+  }
+
+  readLink(link: string, options: CallOptions = {}): Promise<LinkStatus> {
+    return runCall(options, (call) => this.#native.readLink(checkText("link", link), call));
+  }
+
+  /** Lists the links that any device of this account has funded, newest first. */
+  listLinks(options: CallOptions = {}): Promise<LinkStatus[]> {
+    return runCall(options, (call) => this.#native.listLinks(call));
+  }
+
+  /** Makes every check of `request`, and computes its fees. */
+  async prepareOperation(request: Request, options: CallOptions = {}): Promise<Plan> {
+    const plan = await runCall<native.Plan>(options, (call) =>
+      this.#native.prepare(encodeRequest(request, this.address), call),
+    );
+    const { idempotencyKey, kind, rows } = plan.getRecord() as StoredOperation;
+    let execution: Promise<Operation> | undefined;
+    return {
+      quote: plan.getQuote() as Quote,
+      kind,
+      rows,
+      idempotencyKey: idempotencyKey || undefined,
+      execute: (options = {}) =>
+        (execution ??= runCall(options, (call) => this.#native.execute(plan, call))),
+    };
+  }
+
+  /** Lists the stored operations that may still move money or are unacknowledged, oldest first. */
+  listUnfinishedOperations(): Promise<StoredOperation[]> {
+    return runCall({}, () => this.#native.listUnfinished());
+  }
+
+  /** Lists up to `limit` stored operations that are older than `beforeKey`, newest first. */
+  listOperations({ beforeKey, limit = 100 }: { beforeKey?: string; limit?: number } = {}): Promise<
+    StoredOperation[]
+  > {
+    return runCall({}, () =>
+      this.#native.listRecords(
+        checkOptional("beforeKey", beforeKey, checkText),
+        checkCount("limit", limit),
+      ),
+    );
+  }
+
+  /**
+   * Like repeating the call that stored the operation, and returns it in any state. `isForced` turns
+   * a withdrawal into an exit. With `renews: false`, an expired withdrawal is not signed again.
+   */
+  resumeOperation(
+    idempotencyKey: string,
+    options: CallOptions & { isForced?: boolean; renews?: boolean } = {},
+  ): Promise<Operation> {
+    const [renews, isForced] = [options.renews !== false, options.isForced === true];
+    return runCall(options, (call) =>
+      this.#native.resume(checkKey(idempotencyKey), renews, isForced, call),
+    );
+  }
+
+  /** Reads the key's outcome from the ledgers, and sends nothing. An unused key is `open`. */
+  lookupOperation(idempotencyKey: string, options: CallOptions = {}): Promise<Operation> {
+    return runCall(options, (call) => this.#native.lookup(checkKey(idempotencyKey), call));
+  }
+
+  /** Ends each row that has not executed, for every device. A row may execute first. */
+  cancelOperation(idempotencyKey: string, options: CallOptions = {}): Promise<Operation> {
+    return runCall(options, (call) => this.#native.cancel(checkKey(idempotencyKey), call));
+  }
+
+  /** Records that the user has seen the outcome of an operation whose key the wallet generated. */
+  acknowledgeOperation(idempotencyKey: string): Promise<void> {
+    return runCall({}, () => this.#native.acknowledge(checkKey(idempotencyKey)));
+  }
+
+  async #pay(request: Request, options: PaymentOptions): Promise<Operation> {
+    const idempotencyKey = checkKey(options.idempotencyKey);
+    const plan = await this.prepareOperation({ ...request, idempotencyKey }, options);
+    return requirePaid(await plan.execute(options));
+  }
+
+  #spendLink(link: string, isCancelling: boolean, options: CallOptions): Promise<LinkResult> {
+    return runCall(options, (call) =>
+      this.#native.spendLink(checkText("link", link), isCancelling, call),
+    );
+  }
+}
+
+async function openAccountStore(
+  client: Client,
+  address: string,
+  stateDirectory?: string,
+): Promise<Store> {
+  const name = `tovana-${client.networkId.slice(0, 16)}-${address}`;
+  try {
+    return await openStore(name, stateDirectory);
+  } catch (error) {
+    if (error instanceof TovanaError) throw error;
+    throw new TovanaError({
+      code: "storage",
+      message: `cannot open the store ${name}: ${String(error)}`,
+    });
+  }
+}
+
+function checkKey(idempotencyKey: unknown): string {
+  return checkText("idempotencyKey", idempotencyKey);
+}
+
+function requirePaid(operation: Operation): Operation {
+  const { idempotencyKey, state, error } = operation;
+  if (error === null) return operation;
+  const message = `idempotencyKey ${JSON.stringify(idempotencyKey)} is ${state}: ${error.message}`;
+  throw new TovanaError({ code: error.code, message, operation });
+}

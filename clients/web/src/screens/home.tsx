@@ -1,0 +1,134 @@
+import {
+  ArrowDown,
+  ArrowUp,
+  Check,
+  Clock,
+  KeyRound,
+  Landmark,
+  Link,
+  Plus,
+  ScanLine,
+  Settings,
+  ShieldAlert,
+} from "lucide-preact";
+import { useQuery } from "../components/hooks";
+import { Item } from "../components/lists";
+import { Notice } from "../components/notices";
+import { Screen } from "../components/screen";
+import { readRemainder } from "../state/move";
+import { getSession } from "../state/session";
+import { formatAmount, formatTime } from "../text/format";
+import { text } from "../text/language";
+import { EntryList } from "./history";
+import { describePayment } from "./payment";
+
+const RECENT_ENTRY_COUNT = 5;
+const RETIRED_KEY_POLL_MS = 30_000;
+
+export function HomeScreen() {
+  const { secrets, payments, account } = getSession();
+  const labels = text.value;
+  const remainder = useQuery(
+    () => readRemainder(false),
+    () => secrets.retiredMnemonics.length > 0,
+    RETIRED_KEY_POLL_MS,
+  ).value;
+  const actions = [
+    ["send", ArrowUp, labels.send],
+    ["request", ArrowDown, labels.request],
+    ["scan", ScanLine, labels.scan],
+    ["links", Link, labels.links],
+    ["deposit", Plus, labels.deposit],
+    ["withdraw", Landmark, labels.withdraw],
+  ] as const;
+  const settings = (
+    <a class="icon-button" href="#/settings" aria-label={labels.settings}>
+      <Settings />
+    </a>
+  );
+  return (
+    <Screen title="Tovana" back={false} action={settings}>
+      <Balance />
+      <nav class="actions">
+        {actions.map(([name, Icon, label]) => (
+          <a key={name} href={`#/${name}`}>
+            <Icon />
+            {label}
+          </a>
+        ))}
+      </nav>
+      <ul class="tasks">
+        {payments.payments.value
+          .filter((it) => !it.isSeen)
+          .map((payment) => {
+            const { title, amount, status } = describePayment(payment);
+            return (
+              <Item
+                key={payment.key}
+                icon={payment.result?.state === "paid" ? Check : Clock}
+                title={title}
+                subtitle={status}
+                value={<b>{amount}</b>}
+                target={`/payment/${payment.key}`}
+              />
+            );
+          })}
+        {(secrets.isMovePending || !!remainder?.amount) && (
+          <Item
+            icon={KeyRound}
+            title={labels.moveTitle}
+            subtitle={labels.moveReminder}
+            target="/move"
+          />
+        )}
+        {!secrets.isBackedUp && (
+          <Item
+            icon={ShieldAlert}
+            title={labels.backup}
+            subtitle={labels.backupReminder}
+            target="/backup"
+          />
+        )}
+      </ul>
+      <div class="section-heading">
+        <h2>{labels.history}</h2>
+        {!!account.history.value?.entries.length && <a href="#/history">{labels.seeAll}</a>}
+      </div>
+      <EntryList limit={RECENT_ENTRY_COUNT} />
+    </Screen>
+  );
+}
+
+function Balance() {
+  const { proved, status } = getSession().account;
+  const labels = text.value;
+  const isCurrent = status.value === "current";
+  const lastCheck = proved.value
+    ? labels.lastVerified(formatTime(proved.value.timeMs))
+    : labels.notVerified;
+  return (
+    <>
+      <section class="balance" aria-label={labels.balance}>
+        <span>{labels.balance}</span>
+        <p class="figure" aria-live="polite">
+          {proved.value ? formatAmount(proved.value.balance) : "—"}
+        </p>
+        <small>
+          {isCurrent ? (
+            <>
+              <Check /> {labels.verified}
+            </>
+          ) : (
+            lastCheck
+          )}
+        </small>
+      </section>
+      {status.value === "unavailable" && (
+        <Notice>
+          <p>{labels.balanceUnavailable}</p>
+          <a href="#/exit">{labels.exit}</a>
+        </Notice>
+      )}
+    </>
+  );
+}

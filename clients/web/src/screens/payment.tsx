@@ -1,0 +1,195 @@
+/** The progress and the outcome of one payment. */
+
+import { useSignal } from "@preact/signals";
+import { Check, X } from "lucide-preact";
+import { useEffect } from "preact/hooks";
+import { formatLinkUrl, type Progress } from "tovana";
+import { useQuery } from "../components/hooks";
+import { Details } from "../components/lists";
+import { ErrorNotice, Notice, Spinner } from "../components/notices";
+import { Screen } from "../components/screen";
+import { SharedCode } from "../components/sharing";
+import { formatParty } from "../state/contacts";
+import { network } from "../state/network";
+import { findLinkAmount, sumAmounts, type TrackedPayment } from "../state/payments";
+import { getWalletUrl } from "../state/router";
+import { getSession } from "../state/session";
+import { InputError } from "../text/errors";
+import { formatAmount } from "../text/format";
+import { text } from "../text/language";
+import { ReceiptButton } from "./history";
+
+/** The index of the step that each event begins. */
+const STEP_INDEXES: Partial<Record<Progress["event"], number>> = {
+  signed: 1,
+  broadcast: 1,
+  acknowledged: 2,
+  posted: 2,
+  paid: 3,
+  confirmed: 3,
+};
+
+export function PaymentScreen({ paymentKey }: { paymentKey: string }) {
+  const { payments } = getSession();
+  const isStored = useQuery(() => payments.openPayment(paymentKey)).value;
+  const payment = payments.findPayment(paymentKey);
+  const isFinished = !!payment?.result;
+  useEffect(() => {
+    // A payment that ends in a hidden tab stays on the home screen until the user has seen it.
+    const markAsSeen = () => isFinished && !document.hidden && void payments.markAsSeen(paymentKey);
+    markAsSeen();
+    document.addEventListener("visibilitychange", markAsSeen);
+    return () => document.removeEventListener("visibilitychange", markAsSeen);
+  }, [isFinished]);
+  const labels = text.value;
+  if (!payment) {
+    return (
+      <Screen title={labels.entryDetails}>
+        {isStored === false ? (
+          <ErrorNotice error={new InputError("unknownPayment")} />
+        ) : (
+          <Spinner />
+        )}
+      </Screen>
+    );
+  }
+  const { title, amount, status, isLink } = describePayment(payment);
+  const { result, kind } = payment;
+  const row = result?.rows[0];
+  return (
+    <Screen title={status}>
+      {payment.isRepeated && <Notice>{labels.repeatedPayment}</Notice>}
+      {result && !result.link && (
+        <span class={`badge large ${result.state}`}>
+          {result.state === "paid" ? <Check /> : <X />}
+        </span>
+      )}
+      <p class="figure">{amount}</p>
+      <p class="centered">
+        <bdi>{title}</bdi>
+      </p>
+      {result ? (
+        <>
+          <ErrorNotice error={result.error ?? undefined} />
+          {result.link && (
+            <>
+              <p class="muted">{labels.linkWarning}</p>
+              <SharedCode code={formatLinkUrl(result.link, getWalletUrl())} />
+            </>
+          )}
+          {!isLink && (
+            <Details
+              rows={[
+                [labels.note, row?.reference],
+                [labels.transaction, row?.txid],
+              ]}
+            />
+          )}
+          <a class="button" href="#/">
+            {labels.done}
+          </a>
+          {row?.operationId && !isLink && <ReceiptButton operationId={row.operationId} />}
+        </>
+      ) : (
+        <>
+          {kind === "transfer" ? (
+            payment.isRunning && <Spinner label={labels.waitingForNetwork} />
+          ) : (
+            <Steps payment={payment} />
+          )}
+          <OpenActions payment={payment} />
+        </>
+      )}
+    </Screen>
+  );
+}
+
+export function describePayment(payment: TrackedPayment) {
+  const { kind, rows, result } = payment;
+  const labels = text.value;
+  const linkAmount = kind === "transfer" ? findLinkAmount(rows[0]?.reference) : undefined;
+  const isLink = linkAmount !== undefined;
+  let status = payment.isCancelling ? labels.cancelling : labels.inProgress;
+  if (result)
+    status = result.state === "failed" ? labels.notPaid : labels.paid[isLink ? "link" : kind];
+  else if (!payment.isRunning) status = labels.needsAttention;
+  const title = isLink
+    ? labels.link
+    : kind === "transfer"
+      ? labels.toParty(formatParty(rows[0]?.payee ?? ""))
+      : labels.paymentKinds[kind];
+  return { title, amount: formatAmount(linkAmount ?? sumAmounts(payment)), status, isLink };
+}
+
+function Steps({ payment: { kind, events } }: { payment: TrackedPayment }) {
+  const labels = text.value;
+  const hasEvent = (name: Progress["event"]) => events.some((it) => it.event === name);
+  const isExit = kind === "exit" || hasEvent("escalating");
+  const isWithdrawal = kind === "exit" || kind === "withdrawal";
+  const confirmed = events.findLast((it) => "confirmationCount" in it);
+  const steps = [
+    labels.steps.preparing,
+    isWithdrawal && !isExit ? labels.steps.submitting : labels.steps.posting,
+    isWithdrawal && labels.steps.waitingForPayout,
+    labels.steps.confirming(
+      confirmed?.confirmationCount ?? 0,
+      network.value?.confirmationCount ?? 0,
+    ),
+  ];
+  const current = Math.max(0, ...events.map((it) => STEP_INDEXES[it.event] ?? 0));
+  return (
+    <>
+      <ol class="steps" aria-live="polite">
+        {steps.map(
+          (step, index) =>
+            step && (
+              <li
+                key={index}
+                class={index < current ? "finished" : ""}
+                aria-current={index === current && "step"}
+              >
+                {step}
+              </li>
+            ),
+        )}
+      </ol>
+      {hasEvent("escalating") && kind !== "exit" && <Notice>{labels.escalated}</Notice>}
+      {hasEvent("fee_limited") && <Notice>{labels.feeLimited}</Notice>}
+      <p class="muted">{isExit ? labels.exitDuration : labels.keepOpen}</p>
+    </>
+  );
+}
+
+function OpenActions({
+  payment: { key, kind, error, isRunning, isCancelling },
+}: {
+  payment: TrackedPayment;
+}) {
+  const { payments } = getSession();
+  const [labels, isConfirming] = [text.value, useSignal(false)];
+  if (error === undefined) return null;
+  return (
+    <>
+      <ErrorNotice error={error}>
+        {isRunning ? labels.stillOpenRetrying : labels.stillOpen}
+      </ErrorNotice>
+      {!isRunning && <button onClick={() => payments.retryPayment(key)}>{labels.tryAgain}</button>}
+      {kind === "withdrawal" && (
+        <button class="secondary" onClick={() => payments.retryPayment(key, true)}>
+          {labels.exit}
+        </button>
+      )}
+      {isConfirming.value && !isCancelling && <Notice>{labels.cancelHint}</Notice>}
+      {!isCancelling && (
+        <button
+          class="secondary"
+          onClick={() =>
+            isConfirming.value ? payments.cancelPayment(key) : (isConfirming.value = true)
+          }
+        >
+          {isConfirming.value ? labels.confirmCancel : labels.cancelPayment}
+        </button>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,49 @@
+# The TypeScript SDK and the web wallet
+
+## The problem
+
+The only wallet was a terminal program. A phone needs a page that pays once although its tab can close at any moment, trusts no node, and
+loads in 5 s on a 1.6 Mbit/s link. That link carries about 800 kB in that time, after the round trips.
+
+## The binding
+
+`crates/wasm` binds the same engine as Python, and shares its JSON through `tovana_wallet::json`. TypeScript checks argument types and stores opaque records.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| Amounts | `bigint`. A converter builds JavaScript values from the JSON. | `JSON.parse` rounds above 2^53, and wasm-bindgen wraps a `bigint` above 2^64 without an error, so TypeScript checks the range. |
+| The store in Node.js | LMDB, with one lock file for each lock | Node.js 20 has no SQLite. `better-sqlite3` 12 downloads or compiles its binary at the install, and 13 needs Node.js 22. |
+| File locks | `fs-native-extensions`, pinned to 1.4.5 | 1.6.0 crashes Node.js 20 when it is loaded. A lock with a timeout would outlive or betray a killed process. |
+| The coins of unfinished payments | The client's callback became asynchronous | A copy in memory would miss the other tabs' payments. |
+| Other targets | The crate compiles natively too | With `cfg(wasm)`, a change of the engine would break it unseen until CI. |
+
+## Paying once without a key
+
+A key costs 100 on top of a transfer's 10, and a record on the ledger. So the wallet sends plain transfers, which the engine stores before it signs.
+The engine already refuses a payment that equals an unreported one, but it takes a payment whose creator is still running for another. That is right
+for two commands, and wrong for two tabs with the same review. So a tab confirms under a Web Lock, and first looks for an equal payment that was stored
+after its review began.
+
+A success screen can also mislead. An agent who scans a link that she has collected before must not see "Collected" again, although the engine reports `paid`.
+That screen says "Already collected".
+
+## The size of the module
+
+Sizes are in kB, for the same features. The later rows include the earlier changes.
+
+| Build | Raw | Brotli |
+|---|---|---|
+| `opt-level = "z"`, LTO, and libsecp256k1's small tables | 3,433 | 1,020 |
+| That, with `wasm-opt -Oz` (not kept) | 3,218 | 1,024 |
+| One instance of the engine, no logs, and a standard library whose panics are traps | 3,001 | 947 |
+| That, with `wasm-opt -Oz` without inlining, and functions sorted by name (not kept) | 2,830 | 932 |
+| One JSON reader, with SIMD and no MIR inlining (only the reader was kept) | 2,814 | 921 |
+
+The changes of one row were not measured apart. `exit_link` had instantiated the whole engine a second time, for its `MemoryStore`. Building the standard
+library also removed the second Rust toolchain, which had been needed for its wasm32 library.
+
+The wrong guess was that flags would reach 800 kB. The module has 2.5 MB of code, spread over hundreds of async state machines and JSON readers, and no function has more
+than 30 kB. So the first screens are plain JavaScript that needs no module, and a user types a password while it downloads. Only a link's screen has to wait for it.
+
+These were not tried, and their gains are estimates: `url` without Unicode host names (65 kB, for the whole workspace), no Unicode normalization tables (40 kB), parsing TOML in
+JavaScript (35 kB), and a second module that only reads, for links.
