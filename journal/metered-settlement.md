@@ -16,7 +16,7 @@ out, by checkpointing the next old header before it.
 
 The price is capacity. Transfers are verified in parallel and are charged like certificates, which are not. So
 era 2 sustains at most about 6,700 transfers a second. Verifying certificates in parallel, and making a failed
-Redeem cheaper, would allow a higher `MAX_HEIGHT_COST`.
+Redeem cheaper, would allow a higher `MAX_HEIGHT_COST`. Era 3 has [a quota and a lower price](cost-by-kind.md) instead.
 
 ## Splitting a checkpoint
 

@@ -4,6 +4,8 @@
 //! `byte_count` of a header declares the cost of its operations. The cost of an import follows
 //! from its base block alone, which the schedule reads. journal/metered-settlement.md has the
 //! measurements behind these values.
+//!
+//! From era 3 on, a quota bounds every logged operation but payments, so a byte of the log costs less.
 
 pub use tovana_protocol::MAX_HEIGHT_COST;
 use tovana_protocol::base::{MAX_TRANSACTION_BYTES, Tag, Transaction};
@@ -21,6 +23,12 @@ pub const MAX_DUE_TASKS: u32 = 2_048;
 /// An import prepays both quotas.
 pub(crate) const EMPTY_BLOCK_COST: u64 = MAX_LOGGED_PROOF_COST + MAX_DUE_TASKS as u64 * ITEM_COST;
 
+/// From era 3 on, what failed operations other than payments, and applications for a seat, may cost
+/// between two imports. It adds at most a ninth to the work of an empty import.
+pub const MAX_COSTLY_OPERATION_COST: u64 = 64_000;
+/// With the share of its weight, it pays for the steps of a segment of empty operations.
+const SEGMENT_COST: u64 = 850;
+
 /// The cost of a proof that names a transaction of 16 KiB.
 pub(crate) const SMALL_PROOF_COST: u64 = PROOF_COST + 16 * 1024 / PARSED_BYTES_PER_UNIT;
 
@@ -31,6 +39,12 @@ pub(crate) const ITEM_COST: u64 = 48;
 const PROOF_COST: u64 = 384;
 /// The signatures or hashes of any tag that takes one step.
 const TAG_COST: u64 = 16_000;
+
+/// Returns the cost of `segment_count` segments of `weight` bytes under that quota. It is at most
+/// `weight`, so every bound that counts one unit for each byte still holds.
+pub fn compute_discounted_log_cost(weight: u64, segment_count: u64) -> u64 {
+    weight.min((weight / 5 * 2).saturating_add(segment_count.saturating_mul(SEGMENT_COST)))
+}
 
 /// Returns an upper bound on the work of importing `transaction`, whatever the state is.
 pub(crate) fn compute_import_cost(transaction: &Transaction, tag: Option<&Tag>) -> u64 {

@@ -22,6 +22,11 @@ pub trait Host {
         self.verify_signature(&action.sender, &message, &action.signature)
     }
 
+    /// Verifies the action of a `SkipAction` in a segment, which a caller may have done in parallel.
+    fn verify_skipped_action(&mut self, network_id: &NetworkId, action: &SignedAction) -> bool {
+        action.verify_signature(network_id)
+    }
+
     fn verify_signature(
         &mut self,
         signer: &Address,

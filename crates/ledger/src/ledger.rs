@@ -122,6 +122,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
     ) -> Result<(), LedgerError> {
         self.dispatch_operation(origin, Route::Segment, operation, true)?;
         self.charge_proof(Route::Segment, operation);
+        self.charge_costly_operation(Route::Segment, operation, &Ok(()));
         Ok(())
     }
 
@@ -134,6 +135,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
     ) -> Result<(), LedgerError> {
         let result = self.dispatch_operation(origin, route, operation, false);
         self.charge_proof(route, operation);
+        self.charge_costly_operation(route, operation, &result);
         result
     }
 
@@ -147,6 +149,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
     ) -> Result<(), LedgerError> {
         self.proof_cost = 0;
         self.config.rules.check_variant(operation).map_err(LedgerError::MalformedOperation)?;
+        self.check_operation_quota(route, operation)?;
         match operation {
             Operation::Signed(signed) => self.execute_action(origin, route, signed, is_candidate),
             Operation::RegisterVault(certificate) => self.register_vault(certificate, route),
@@ -208,6 +211,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         extra_fee: Amount,
     ) -> Result<(), LedgerError> {
         let SignedAction { sender, nonce, ref action, .. } = *signed;
+        self.check_action_quota(route, action)?;
         let needs_substitute = !has_own_nonce && action.get_withdrawal().is_some();
         let nonce = if needs_substitute { self.get_substitute_nonce() } else { nonce };
         match action {

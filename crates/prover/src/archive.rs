@@ -59,7 +59,7 @@ pub(crate) struct ArchiveSource<'a> {
 struct LoadedSegment {
     position: (LogId, u64),
     segment: Segment,
-    /// For each operation, whether it is an action with a valid signature.
+    /// For each operation, whether it is or skips an action with a valid signature.
     is_signed: Vec<bool>,
 }
 
@@ -97,19 +97,23 @@ impl<'a> ArchiveSource<'a> {
             self.archive.get_segment(log, index)?;
         let encoded = segment.get_operations().iter();
         let operations: Vec<_> = encoded.map(|bytes| Operation::decode(bytes).ok()).collect();
-        let is_signed = signature_verdicts.unwrap_or_else(|| {
-            operations
-                .par_iter()
-                .map(|it| is_signed_action(&self.network_id, it.as_ref()))
-                .collect()
-        });
+        let verify = |(index, operation): (usize, &Option<Operation>)| match operation {
+            Some(Operation::Signed(action)) => match &signature_verdicts {
+                Some(verdicts) => verdicts[index],
+                None => action.verify_signature(&self.network_id),
+            },
+            Some(Operation::SkipAction(action)) => action.verify_signature(&self.network_id),
+            _ => false,
+        };
+        // The stored verdicts cover no skipped action.
+        let has_skip = operations.iter().any(|it| matches!(it, Some(Operation::SkipAction(_))));
+        let is_signed = match signature_verdicts.is_some() && !has_skip {
+            true => operations.iter().enumerate().map(verify).collect(),
+            false => operations.par_iter().enumerate().map(verify).collect(),
+        };
         let keys = list_transfer_keys(operations.iter().flatten());
         Ok((LoadedSegment { position: (*log, index), segment, is_signed }, keys))
     }
-}
-
-fn is_signed_action(network_id: &NetworkId, operation: Option<&Operation>) -> bool {
-    matches!(operation, Some(Operation::Signed(action)) if action.verify_signature(network_id))
 }
 
 impl Source for ArchiveSource<'_> {

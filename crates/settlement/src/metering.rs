@@ -89,10 +89,12 @@ impl<S: Store> Settlement<S> {
     fn find_grant(&self, usage: &Usage) -> Option<Grant> {
         let mut grants = schedule::get_workload(&self.records)?.grants.into_iter();
         let grant = grants.find(|grant| grant.segment_count > usage.first_segment)?;
-        grant
-            .cost_limit
-            .is_none_or(|limit| usage.weight + usage.import_cost < limit)
-            .then_some(grant)
+        let is_within = |limit| {
+            let Usage { weight, segment_count, import_cost, .. } = *usage;
+            schedule::compute_executed_cost(&self.records, weight, segment_count) + import_cost
+                < limit
+        };
+        grant.cost_limit.is_none_or(is_within).then_some(grant)
     }
 
     fn get_usage(&self) -> Usage {

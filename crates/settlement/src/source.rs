@@ -55,7 +55,8 @@ pub trait Source {
         segment_index: u64,
     ) -> Result<SegmentOutline, Self::Error>;
 
-    /// Also returns whether an action's signature is valid, if the source has verified it.
+    /// Also returns whether the signature of an action, or of a skipped one, is valid, if the source
+    /// has verified it.
     fn read_operation(
         &mut self,
         log: &LogId,
@@ -100,5 +101,9 @@ impl<S: ReadStore, D: Source> Host for SourceHost<'_, S, D> {
 
     fn verify_action(&mut self, network_id: &NetworkId, action: &SignedAction) -> bool {
         self.is_signed.unwrap_or_else(|| action.verify_signature(network_id))
+    }
+
+    fn verify_skipped_action(&mut self, network_id: &NetworkId, action: &SignedAction) -> bool {
+        self.verify_action(network_id, action)
     }
 }

@@ -1,4 +1,4 @@
-//! The cost units of metered settlement, in era 2.
+//! The cost units of metered settlement, from era 2 on.
 
 use tovana_protocol::Era;
 use tovana_protocol::base::{MAX_TRANSACTION_BYTES, Tag};
@@ -8,9 +8,12 @@ use super::ChainTransaction;
 pub(super) const MAX_POSTED_COST: u64 = 30_000;
 pub(super) const MAX_LOGGED_PROOF_COST: u64 = 640_000;
 pub(super) const MAX_DUE_TASKS: u64 = 2_048;
+/// From era 3 on, of the failed operations that are not payments, and of applications.
+pub(super) const MAX_COSTLY_OPERATION_COST: u64 = 64_000;
 /// An input, a deposit output, a payment, a due task, or a posted operation beside its bytes.
 pub(super) const ITEM_COST: u64 = 48;
 
+const DISCOUNTED_SEGMENT_COST: u64 = 850;
 const TAG_COST: u64 = 16_000;
 const PROOF_COST: u64 = 384;
 const BYTES_PER_UNIT: u64 = 32;
@@ -18,6 +21,12 @@ const BYTES_PER_UNIT: u64 = 32;
 /// Returns the cost of a proof that reads a transaction of `byte_count` bytes.
 pub(super) fn compute_proof_cost(byte_count: usize) -> u64 {
     PROOF_COST + byte_count as u64 / BYTES_PER_UNIT
+}
+
+/// Returns the cost of a part of the log, without its imports. Era 3 has a discount.
+pub(super) fn compute_log_cost(is_discounted: bool, weight_bytes: u64, segment_count: u64) -> u64 {
+    let discounted_cost = 2 * (weight_bytes / 5) + DISCOUNTED_SEGMENT_COST * segment_count;
+    if is_discounted { discounted_cost.min(weight_bytes) } else { weight_bytes }
 }
 
 /// Counts the inputs and outputs, without witnesses.

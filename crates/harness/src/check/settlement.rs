@@ -8,6 +8,7 @@ use anyhow::{Context as _, ensure};
 use rayon::prelude::*;
 use tovana_protocol::{BaseHeight, Digest, Segment};
 
+use super::cost::compute_log_cost;
 use super::log::{SIDE_LOG_FILE_NAME, VerifiedLog, read_commits};
 use super::model::Model;
 use super::schedule::{Grant, Limits, SEGMENT_WEIGHT_BYTES};
@@ -29,6 +30,7 @@ pub(super) struct Settlement<'a> {
     fork: Option<Fork>,
     /// What the executed part of the oldest pending checkpoint has used, if it is metered.
     used_bytes: u64,
+    used_segment_count: u64,
     used_import_cost: u64,
 }
 
@@ -59,6 +61,7 @@ impl<'a> Settlement<'a> {
             fork_source,
             fork: None,
             used_bytes: 0,
+            used_segment_count: 0,
             used_import_cost: 0,
         })
     }
@@ -118,18 +121,23 @@ impl<'a> Settlement<'a> {
     }
 
     fn execute_grant(&mut self, grant: &Grant) -> anyhow::Result<()> {
-        let (weight_bytes, imported_height, max_cost) = match grant.limits {
+        let (weight_bytes, imported_height, is_discounted, max_cost) = match grant.limits {
             Limits::Unmetered { end_index } => return self.execute_unmetered(end_index),
-            Limits::Metered { weight_bytes, imported_height, max_cost } => {
-                (weight_bytes, imported_height, max_cost)
+            Limits::Metered { weight_bytes, imported_height, is_discounted, max_cost } => {
+                (weight_bytes, imported_height, is_discounted, max_cost)
             }
         };
-        while max_cost.is_none_or(|limit| self.used_bytes + self.used_import_cost < limit) {
+        while max_cost.is_none_or(|limit| {
+            compute_log_cost(is_discounted, self.used_bytes, self.used_segment_count)
+                + self.used_import_cost
+                < limit
+        }) {
             let next_height = self.model.height.next();
             if self.model.segment_count < grant.segment_count {
                 let (segment, is_verified) = self.read_segment()?;
                 if self.used_bytes < weight_bytes {
                     self.used_bytes += SEGMENT_WEIGHT_BYTES + segment.count_bytes() as u64;
+                    self.used_segment_count += 1;
                     self.model.execute_segment(&segment, is_verified, imported_height.next());
                 } else {
                     self.displaced_segments.insert(self.model.segment_count);
@@ -145,7 +153,7 @@ impl<'a> Settlement<'a> {
             }
         }
         if max_cost.is_none() {
-            (self.used_bytes, self.used_import_cost) = (0, 0);
+            (self.used_bytes, self.used_segment_count, self.used_import_cost) = (0, 0, 0);
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ mod amount_redeem;
 mod assignment_expiry;
 mod challenge;
 mod claim;
+mod costly_operations;
 mod data_posts;
 mod deferred_actions;
 mod deposit;

@@ -43,7 +43,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         require(self.store.contains(&key), "the sender has no account")?;
         let account = Account::read(self.store, &key);
         require(nonce == account.nonce, "nonce is not the account's next")?;
-        if !signed.verify_signature(&self.config.network_id) {
+        if !self.host.verify_skipped_action(&self.config.network_id, signed) {
             return Err(LedgerError::InvalidSignature(signed.sender));
         }
 

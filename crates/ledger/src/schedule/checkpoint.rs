@@ -134,10 +134,10 @@ pub(super) fn admit(
     }
     certified.verify_with(block.network_id, &checkpoint.committee, verify_signature)?;
 
-    let added_weight = end.weight - schedule.admitted.weight;
     // The checkpoints of one block share a window, so a longer one replaces the previous one.
-    let (index, start) = match previous.filter(|previous| previous.height == block.height) {
-        Some(replaced) => (replaced.index, replaced.start),
+    let replaced = previous.filter(|previous| previous.height == block.height);
+    let (index, start) = match &replaced {
+        Some(replaced) => (replaced.index, replaced.start.clone()),
         None => (schedule.checkpoints.end, schedule.admitted),
     };
     let record = CheckpointRecord {
@@ -158,7 +158,7 @@ pub(super) fn admit(
     schedule.observe_resumption(record.imported_height);
     schedule.save(store);
     if let Some(mut meter) = Meter::load(store) {
-        meter.charge_checkpoint(&schedule, store, &record, added_weight);
+        meter.charge_checkpoint(&schedule, store, block.parameters, &record, replaced.as_ref());
         meter.save(store);
     }
     Ok(())

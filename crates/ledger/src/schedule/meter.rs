@@ -8,14 +8,18 @@ use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::base::{Tag, Transaction};
-use tovana_protocol::{BaseHeight, Digest, Parameters};
+use tovana_protocol::{BaseHeight, Digest, Era, Parameters};
 use tovana_state::{ReadStore, Store};
 
 use super::checkpoint::Status;
 use super::forced_progress::record_posted_operation;
 use super::records::{RecordKey, Schedule};
+use super::upgrade::find_active_era;
 use super::{CheckpointRecord, MAX_FORCED_IMPORTS_PER_HEIGHT, Mode, early};
-use crate::cost::{EMPTY_BLOCK_COST, MAX_HEIGHT_COST, MIN_CHECKPOINT_COST, compute_import_cost};
+use crate::cost::{
+    EMPTY_BLOCK_COST, MAX_HEIGHT_COST, MIN_CHECKPOINT_COST, compute_discounted_log_cost,
+    compute_import_cost,
+};
 
 /// A costlier block has the deadline of a posted operation. So the backlog in front of the oldest
 /// such block is always imported at the full rate.
@@ -73,6 +77,36 @@ pub fn sum_import_costs(store: &impl ReadStore, start: BaseHeight, end: BaseHeig
 
 fn get_totals(store: &impl ReadStore, height: BaseHeight) -> BlockTotals {
     store.get(&RecordKey::BlockTotals(height).to_key()).unwrap_or_default()
+}
+
+/// Returns the cost of the executed part of the first pending checkpoint, without its imports.
+pub fn compute_executed_cost(store: &impl ReadStore, weight: u64, segment_count: u64) -> u64 {
+    compute_log_cost(store, Schedule::load(store).checkpoints.start, weight, segment_count)
+}
+
+fn compute_log_cost(store: &impl ReadStore, index: u64, weight: u64, segment_count: u64) -> u64 {
+    match store.get::<u64>(&RecordKey::FirstDiscountedIndex.to_key()) {
+        Some(first_index) if index >= first_index => {
+            compute_discounted_log_cost(weight, segment_count)
+        }
+        _ => weight,
+    }
+}
+
+/// The discount relies on the ledger's quota, which follows the imports and not the base tip. So
+/// after an upgrade it starts only once the settled imports have reached the rules of era 3.
+fn start_discount(
+    schedule: &Schedule,
+    store: &mut impl Store,
+    parameters: &Parameters,
+    index: u64,
+) {
+    let (key, height) = (RecordKey::FirstDiscountedIndex.to_key(), schedule.progress.forced_height);
+    if find_active_era(store, (&schedule.rules, parameters), height.next()) >= Era::Three
+        && !store.contains(&key)
+    {
+        store.put(key, &index);
+    }
 }
 
 /// Adds a transaction to the cost of the current block, if settlement is metered.
@@ -146,16 +180,23 @@ impl Meter {
         self.granted_cost > 0
     }
 
-    /// Adds the cost of a newly admitted header to `checkpoint`.
+    /// Records the cost of a newly admitted `checkpoint`, which includes that of the one it replaces.
     pub fn charge_checkpoint(
         &mut self,
         schedule: &Schedule,
         store: &mut impl Store,
+        parameters: &Parameters,
         checkpoint: &CheckpointRecord,
-        added_weight: u64,
+        replaced: Option<&CheckpointRecord>,
     ) {
+        start_discount(schedule, store, parameters, checkpoint.index);
+        let compute_cost = |it: &CheckpointRecord| {
+            let segment_count = it.segment_count - it.start.log.get_leaf_count();
+            compute_log_cost(store, it.index, it.get_data_weight(), segment_count)
+        };
+        let log_cost = compute_cost(checkpoint) - replaced.map_or(0, compute_cost);
         let start = self.charged_height.max(schedule.progress.forced_height);
-        let added_cost = added_weight + sum_import_costs(store, start, checkpoint.imported_height);
+        let added_cost = log_cost + sum_import_costs(store, start, checkpoint.imported_height);
         let key = RecordKey::CheckpointCost(checkpoint.index).to_key();
         let previous_cost = store.get::<u64>(&key);
         let cost = previous_cost.unwrap_or(0) + added_cost;
@@ -210,7 +251,7 @@ impl Meter {
                     schedule.checkpoints.start = schedule.checkpoints.end;
                     *self = Self { block_cost: self.block_cost, ..Self::default() };
                     if let Some(prefix) = schedule.admit_longest_prefix(store, checkpoint) {
-                        self.charge_checkpoint(schedule, store, &prefix, prefix.get_data_weight());
+                        self.charge_checkpoint(schedule, store, parameters, &prefix, None);
                     }
                     continue;
                 }

@@ -55,7 +55,9 @@ pub use self::forced_progress::{
     MAX_FORCED_IMPORTS_PER_HEIGHT, Mode, get_inclusion_deadline, has_posted_operation,
 };
 use self::meter::Meter;
-pub use self::meter::{Grant, Workload, get_workload, meter_transaction, sum_import_costs};
+pub use self::meter::{
+    Grant, Workload, compute_executed_cost, get_workload, meter_transaction, sum_import_costs,
+};
 pub use self::packing::pack_post;
 pub use self::prefix::{get_longest_posted_prefix, get_prefix, is_prefix_segment_posted};
 #[cfg(any(test, feature = "testkit"))]

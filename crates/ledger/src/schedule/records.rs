@@ -45,6 +45,8 @@ pub(super) enum RecordKey {
     },
     /// The header digest of a checkpoint's longest prefix whose data is posted.
     LongestPrefix(u64),
+    /// The index of the first checkpoint whose log has the lower cost of era 3.
+    FirstDiscountedIndex,
 }
 
 impl RecordKey {

@@ -8,7 +8,9 @@ use alloc::vec::Vec;
 
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::registry::{Registry, RegistryOrigin};
-use tovana_protocol::{Address, BaseHeight, Commit, Era, EraStart, Signature, UpgradeTerms};
+use tovana_protocol::{
+    Address, BaseHeight, Commit, Era, EraStart, Parameters, Signature, UpgradeTerms,
+};
 use tovana_state::{ReadStore, Store};
 
 use super::get_settled_committee;
@@ -34,16 +36,23 @@ pub fn get_config(store: &impl ReadStore, ledger: &impl ReadStore) -> Config {
 /// then judges it. So from era 3 on, the previous era's rules last for `availability_window` after
 /// the commit's block. That covers a challenger's absence, and no deadline needs a seal so soon.
 pub fn get_active_era(store: &impl ReadStore, config: &Config, height: BaseHeight) -> Era {
-    let era = config.rules.get_era();
-    let is_in_transition = |start: EraStart| {
-        let age_blocks = height.count_blocks_since(start.program_height);
-        start.program_height > BaseHeight(0)
-            && (1..=config.parameters.availability_window).contains(&age_blocks)
+    find_active_era(store, (&config.rules, &config.parameters), height)
+}
+
+pub(super) fn find_active_era(
+    store: &impl ReadStore,
+    (rules, parameters): (&Rules, &Parameters),
+    height: BaseHeight,
+) -> Era {
+    let era = rules.get_era();
+    // In the block of a commit, its record precedes its rules.
+    let is_pending = |start: EraStart| {
+        start.terms.era_parameters.program_root == rules.get_program_root()
+            && start.program_height > BaseHeight(0)
+            && height <= start.program_height.add_blocks(parameters.availability_window)
     };
     match era.get_previous() {
-        Some(previous)
-            if era >= Era::Three && get_era_start(store).is_some_and(is_in_transition) =>
-        {
+        Some(previous) if era >= Era::Three && get_era_start(store).is_some_and(is_pending) => {
             previous
         }
         _ => era,

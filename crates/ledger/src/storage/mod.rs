@@ -79,6 +79,7 @@ pub(crate) enum Prefix {
     DeferredActionList,
     RetryQueue,
     SkippedNonceRange,
+    CostlyOperationCost,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -194,3 +195,9 @@ pub(crate) const PAYMENT_KEYS: Table<(Address, Digest), PaymentRecord> =
 pub(crate) const SWEEP_SIGNER_SET: Cell<Digest> = Cell::new(Prefix::SweepSignerSet);
 /// The index after the vaults of era 1.
 pub(crate) const ERA_1_VAULT_END: Cell<VaultIndex> = Cell::new(Prefix::Era1VaultEnd);
+
+// Only era 3 and later ones write the following.
+
+/// An imported height, and how much of its quota of costly operations is used.
+pub(crate) const COSTLY_OPERATION_COST: Table<(), (BaseHeight, u64)> =
+    Table::new(Prefix::CostlyOperationCost);

@@ -1,12 +1,15 @@
 //! The guest computes what native settlement computes, at every step.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use tovana_ledger::schedule::{self, Mode, get_era_start};
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Account, Queries};
 use tovana_protocol::base::{FinalizedBlock, Tag};
 use tovana_protocol::game::wrap_state;
 use tovana_protocol::{
-    Action, Amount, BaseHeight, Era, Operation, Segment, Signature, SignedAction, encode,
+    Action, Amount, BaseHeight, Era, MAX_HEIGHT_COST, Operation, Segment, Signature, SignedAction,
+    encode,
 };
 use tovana_prover::Archive;
 
@@ -84,6 +87,22 @@ fn guest_agrees_on_prefixes_seals_and_expired_withdrawals() {
     }
 }
 
+#[test]
+fn guest_agrees_on_the_quota_and_the_discount() {
+    let mut network = start_funded_era(Era::NEWEST);
+    let start = network.get_height();
+    let mut announcement = WATCHER.build_endpoint();
+    announcement.url = "x".repeat(16_000);
+    let failure =
+        encode(&network.sign_action(WATCHER, Action::Announce { endpoint: announcement }));
+    let leave = encode(&network.sign_action(HONEST, Action::Leave));
+    let errors = network.log_segment(Segment::Operations([vec![failure; 4], vec![leave]].concat()));
+    assert_eq!(errors.last().unwrap().get_code(), "limit_reached");
+    network.quorum.header.byte_count += 3 * MAX_HEIGHT_COST;
+    network.settle_log();
+    Fixture::new(&network).check_steps(start, 1);
+}
+
 /// `check_steps` runs the image of era 2 too. Without that, a faulty claimant would win the game of
 /// an honest Challenge that confirms after the commit, and take its bond.
 #[test]
@@ -104,7 +123,14 @@ fn image_of_era_2_stays_true_for_availability_window_after_the_commit() {
         network.mine_block(vec![seal]);
     }
     assert_eq!(schedule::get_sealed_height(&network.state), commit_height.add_blocks(WINDOW));
-    Fixture::new(&network).check_steps(BaseHeight(commit_height.0 - 1), 1);
+    let mut fixture = Fixture::new(&network);
+    fixture.check_steps(BaseHeight(commit_height.0 - 1), 1);
+
+    // The first seal that counts makes that image false.
+    fixture.transition_blocks += 1;
+    let check_last_block = || fixture.check_steps(commit_height.add_blocks(WINDOW), 1);
+    let error = catch_unwind(AssertUnwindSafe(check_last_block)).unwrap_err();
+    assert!(error.downcast_ref::<String>().unwrap().contains("the images differ"));
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct Fixture {
     pub genesis_state: State,
     pub tip: BaseHeight,
     pub disk: MemoryDisk,
+    /// For how many blocks after the commit that replaced it the image of era 2 must still agree.
+    pub transition_blocks: u32,
     /// The block of the commit that ended era 1.
     era_1_end: Option<BaseHeight>,
 }
@@ -38,6 +40,7 @@ impl Fixture {
             archive: Arc::new(archive),
             tip: BaseHeight(network.chain.blocks.len() as u32 - 1),
             disk: MemoryDisk::new(0),
+            transition_blocks: network.config.parameters.availability_window,
             era_1_end: get_era_start(&network.state)
                 .and_then(|start| Some(start.registry_origin?.height)),
         }
@@ -114,12 +117,10 @@ impl Fixture {
         let tip_era = state.settlement.get_tip_config().rules.get_era();
         // The frozen image of era 1 knows no commit, so it is false in the block of the first one.
         let has_left_era_1 = self.era_1_end.is_some_and(|height| height <= state.get_height());
-        // The image of era 2 is true for `availability_window` after the commit that replaced it.
         let is_in_transition = get_era_start(&state.settlement.records).is_some_and(|start| {
             let height = block.map_or(state.get_height(), |block| block.height);
-            let window = state.settlement.get_tip_config().parameters.availability_window;
             start.program_height > BaseHeight(0)
-                && height <= start.program_height.add_blocks(window)
+                && height <= start.program_height.add_blocks(self.transition_blocks)
         });
         let tip_era = if is_in_transition { tip_era.min(Era::Two) } else { tip_era };
         let first_era = if has_left_era_1 { tip_era.max(Era::Two) } else { tip_era };

@@ -1,14 +1,16 @@
 //! Times the densest inputs of each kind, and scales the result to the budget of one height.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use tovana_ledger::cost::MAX_HEIGHT_COST;
+use rayon::prelude::*;
+use tovana_ledger::cost::{MAX_HEIGHT_COST, compute_discounted_log_cost};
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::{OutPoint, Tag, Transaction, TxOut, Txid};
 use tovana_protocol::{
-    Action, Amount, DepositPurpose, Era, MAX_REDEEM_VAULTS, MAX_SEGMENT_BYTES,
-    MAX_SEGMENT_OPERATIONS, Operation, Segment, encode,
+    Action, Amount, DepositPurpose, Digest, Domain, Era, MAX_REDEEM_VAULTS, MAX_SEGMENT_BYTES,
+    MAX_SEGMENT_OPERATIONS, Operation, Payment, PaymentIdentity, PaymentKind, Segment,
+    SignedAction, encode,
 };
 use tovana_prover::Position;
 
@@ -38,40 +40,78 @@ fn build_failing_certificate(network: &mut TestNetwork) -> Operation {
     operation
 }
 
+/// Logs 4 MB of actions that succeed. `build_action` takes a nonce.
+fn log_actions(
+    network: &mut TestNetwork,
+    mut build_action: impl FnMut(&mut TestNetwork, u64) -> Action,
+) {
+    let (key, network_id) = (Actor::User(1).derive_key(), network.config.network_id);
+    let actions = Vec::from_iter((0..16_384).map(|nonce| (nonce, build_action(network, nonce))));
+    let sign = |(nonce, action)| {
+        encode(&Operation::from(SignedAction::sign(&network_id, &key, nonce, action)))
+    };
+    let operations: Vec<_> = actions.into_par_iter().map(sign).collect();
+    for segment in operations.chunks(MAX_SEGMENT_OPERATIONS) {
+        assert_eq!(network.log_segment(Segment::Operations(segment.into())), []);
+    }
+}
+
+/// Pays a new account under a new key.
+fn build_keyed_payment(_: &mut TestNetwork, nonce: u64) -> Action {
+    let key = Digest::hash_value(Domain::IdempotencyKey, &nonce);
+    let kind =
+        PaymentKind::Transfer { recipient: tovana_protocol::Address(key.0), amount: Amount(1) };
+    let identity = PaymentIdentity::from_key(key);
+    Action::Pay(Payment { identity, reference: String::new(), kind }.into())
+}
+
+fn build_withdrawal(network: &mut TestNetwork, _: u64) -> Action {
+    Action::Withdraw(network.build_withdrawal(Actor::User(1), Amount(1)).0.into())
+}
+
+/// Returns the CPU time of this process, which a loaded machine disturbs less than the wall time.
+fn read_cpu_seconds() -> f64 {
+    let status = std::fs::read_to_string("/proc/self/stat").unwrap();
+    let fields = status.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+    fields.map(|ticks| ticks.parse::<f64>().unwrap() / 100.0).sum()
+}
+
 fn measure_height(name: &str, mut network: TestNetwork, add_input: impl FnOnce(&mut TestNetwork)) {
-    let start = network.get_height();
+    let (start, era) = (network.get_height(), network.config.rules.get_era());
     add_input(&mut network);
     network.settle_log();
     let fixture = Fixture::new(&network);
     let before = fixture.settle_to(start);
-    let (started, after) = (
-        Instant::now(),
-        before.clone().advance_to(&*fixture.archive, Position::at_end(fixture.tip)),
-    );
-    let duration: Duration = started.elapsed();
-    let [before, after] = [before, after.unwrap()].map(|state| {
-        let (ledger, records) = (&state.settlement.ledger, &state.settlement.records);
-        schedule::get_settled_position(records).weight
-            + schedule::sum_import_costs(records, Default::default(), ledger.get_imported_height())
-    });
+    let (started, start_cpu_seconds) = (Instant::now(), read_cpu_seconds());
+    let after =
+        before.clone().advance_to(&*fixture.archive, Position::at_end(fixture.tip)).unwrap();
+    let (duration, cpu_seconds) = (started.elapsed(), read_cpu_seconds() - start_cpu_seconds);
+
+    let [first, last] =
+        [&before, &after].map(|it| schedule::get_settled_position(&it.settlement.records));
+    let (weight, segment_count) =
+        (last.weight - first.weight, last.log.get_leaf_count() - first.log.get_leaf_count());
+    let log_cost =
+        if era >= Era::Three { compute_discounted_log_cost(weight, segment_count) } else { weight };
     // The empty blocks of the previous window take no time.
-    let cost = after
-        - before
-        - schedule::sum_import_costs(
-            &network.state,
-            fixture.settle_to(start).settlement.ledger.get_imported_height(),
-            start,
-        );
+    let end = after.settlement.ledger.get_imported_height();
+    let scale = MAX_HEIGHT_COST as f64
+        / (log_cost + schedule::sum_import_costs(&network.state, start, end)) as f64;
     println!(
-        "{name}: {:.1?} for a full height",
-        duration.mul_f64(MAX_HEIGHT_COST as f64 / cost as f64)
+        "{era}, {name}: {:.1?} and {:.1} CPU s for a full height",
+        duration.mul_f64(scale),
+        cpu_seconds * scale
     );
 }
 
 #[test]
 #[ignore = "a benchmark"]
 fn print_the_duration_of_the_worst_heights() {
-    let mut network = start_network(Era::NEWEST, 40, 1);
+    [Era::Two, Era::NEWEST].into_iter().for_each(measure_era);
+}
+
+fn measure_era(era: Era) {
+    let mut network = start_network(era, 40, 1);
     network.fund_genesis();
     let vault_indexes = [(); MAX_REDEEM_VAULTS]
         .map(|()| network.deposit(Actor::User(0), Amount(10_000)).index)
@@ -95,12 +135,17 @@ fn print_the_duration_of_the_worst_heights() {
             }),
         ),
         ("empty operations", Vec::new()),
+        ("empty reports", encode(&Operation::ReportEquivocation(Vec::new()))),
     ] {
         let posted =
             network.build_tagged(Vec::new(), &Tag::Operations(vec![operation.clone(); 80]));
         measure_height(&format!("logged {name}"), network.clone(), |it| log_copies(it, operation));
         measure_height(&format!("posted {name}"), network.clone(), |it| mine_copies(it, posted));
     }
+    measure_height("logged keyed payments", network.clone(), |it| {
+        log_actions(it, build_keyed_payment)
+    });
+    measure_height("logged withdrawals", network.clone(), |it| log_actions(it, build_withdrawal));
     let outpoints: Vec<_> = (0..999).map(|vout| OutPoint { txid: Txid([3; 32]), vout }).collect();
     for (name, transaction) in
         [("most outputs", large), ("most inputs", network.build_spend(&outpoints, Vec::new()))]

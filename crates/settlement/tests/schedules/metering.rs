@@ -36,10 +36,12 @@ fn execute_transfer(network: &mut TestNetwork) {
 /// Each operation fails, and is one step.
 #[test]
 fn failed_operations_count_toward_the_budget_of_a_height() {
-    let count_steps = |era| {
+    let is_within_budget = |era| {
         let mut network = start_network(era);
         let segment = Segment::Operations(vec![vec![0xff; MAX_OPERATION_BYTES]; 7]);
-        (0..700).for_each(|_| network.quorum.append_segment(segment.clone()));
+        let max_byte_count =
+            if era >= Era::Three { MAX_HEIGHT_COST / 2 * 5 } else { MAX_HEIGHT_COST };
+        (0..max_byte_count / 91_400).for_each(|_| network.quorum.append_segment(segment.clone()));
         execute_transfer(&mut network);
         let (expected_root, due_height) =
             (network.state.compute_root(), network.get_height().add_blocks(WINDOW));
@@ -50,10 +52,9 @@ fn failed_operations_count_toward_the_budget_of_a_height() {
         trace_height(&mut settlement, &network, 1, |_| step_count += 1);
         settle_height(&mut settlement, &network, u64::MAX);
         assert_eq!(settlement.ledger.compute_root(), expected_root);
-        step_count
+        step_count <= max_byte_count / MAX_OPERATION_BYTES as u64 * 8 / 7
     };
-    let max_step_count = MAX_HEIGHT_COST / MAX_OPERATION_BYTES as u64 * 8 / 7;
-    assert_eq!(compare_eras(|era| count_steps(era) <= max_step_count), [false, true]);
+    assert_eq!(compare_eras(is_within_budget), [false, true]);
 }
 
 #[test]
@@ -104,7 +105,7 @@ fn forced_import_settles_ahead_of_an_assignment_in_a_partial_checkpoint() {
         network.sign_action(claimant, Action::Redeem { vault_indexes })
     });
     network.execute_operation(&logged).unwrap();
-    network.quorum.header.byte_count += 2 * MAX_HEIGHT_COST;
+    network.quorum.header.byte_count += 5 * MAX_HEIGHT_COST;
     let checkpoint = Tag::Checkpoint(network.quorum.sign_checkpoint(0).into());
     let post = network.build_posted(&[posted]);
     network.mine_block(vec![post]);
@@ -116,4 +117,20 @@ fn forced_import_settles_ahead_of_an_assignment_in_a_partial_checkpoint() {
     let progress = schedule::get_progress(&records);
     let assigned = ledger.list_assigned_vaults();
     assert!(assigned.map(|record| record.status.is_claimable(&progress)).eq([false, true]));
+}
+
+/// A quorum that withheld its imports would otherwise get the discount without the ledger's quota.
+#[test]
+fn discount_starts_only_once_the_settled_imports_have_reached_era_3() {
+    let mut network = start_network(Era::Two);
+    network.settle_log();
+    network.mine_commit_to(Era::Three);
+    network.mine_blocks(2 * WINDOW);
+    let height_counts = [(); 2].map(|()| {
+        network.quorum.header.byte_count += 10 * MAX_HEIGHT_COST;
+        let due_height = network.get_height().add_blocks(1 + WINDOW);
+        network.settle_log();
+        network.get_height().count_blocks_since(due_height)
+    });
+    assert_eq!(height_counts, [10, 4]);
 }

@@ -7,6 +7,7 @@
 
 mod bonds;
 mod claims;
+mod costly_operations;
 mod data_posts;
 mod deferred_actions;
 mod equivocations;
@@ -33,6 +34,7 @@ use tovana_protocol::{
     Parameters, Segment, Signature, SignedAction,
 };
 
+use self::costly_operations::Kind;
 use super::cost::{ITEM_COST, MAX_DUE_TASKS, MAX_POSTED_COST};
 use super::registry::Registry;
 use super::schedule::Schedule;
@@ -116,6 +118,8 @@ pub(super) struct Model<'a> {
     withdrawals: withdrawals::Withdrawals,
     payments: payments::Payments,
     proofs: proofs::Proofs,
+    /// Since the last import began.
+    costly_operation_cost: u64,
     rewards: rewards::Rewards,
 }
 
@@ -163,6 +167,7 @@ impl<'a> Model<'a> {
             withdrawals: withdrawals::Withdrawals::default(),
             payments: payments::Payments::default(),
             proofs: proofs::Proofs::default(),
+            costly_operation_cost: 0,
             rewards: rewards::Rewards::default(),
         };
         model.record_roster();
@@ -266,7 +271,7 @@ impl<'a> Model<'a> {
             self.schedule.begin_height();
             self.scan_block();
         }
-        self.proofs = proofs::Proofs::default();
+        (self.proofs, self.costly_operation_cost) = Default::default();
         for entry in self.chain.get_block(self.height).iter().skip(1) {
             self.import_sweep(entry);
             for (index, input) in entry.transaction.input.iter().enumerate() {
@@ -335,13 +340,24 @@ impl<'a> Model<'a> {
     fn execute_operation(&mut self, bytes: &[u8], route: Route, is_verified: bool) -> RuleResult {
         self.route = route;
         let operation = Operation::decode(bytes).ok().filter(|it| it.get_first_era() <= self.era);
-        match operation.ok_or("malformed_operation")? {
+        let operation = operation.ok_or("malformed_operation")?;
+        let kind = Kind::from_operation(&operation);
+        let result = self.dispatch_operation(operation, is_verified);
+        self.charge_quota(kind, bytes.len(), result.is_err());
+        result
+    }
+
+    fn dispatch_operation(&mut self, operation: Operation, is_verified: bool) -> RuleResult {
+        if !matches!(operation, Operation::Signed(_)) {
+            self.check_quota(Kind::from_operation(&operation))?;
+        }
+        match operation {
             Operation::Signed(signed) => {
                 require(
                     is_verified || signed.verify_signature(&self.network_id),
                     "invalid_signature",
                 )?;
-                match route {
+                match self.route {
                     Route::Posted => self.execute_exit(signed),
                     Route::Logged if self.logged_height < self.height => {
                         self.execute_overtaken(signed, self.log_position)
@@ -431,6 +447,7 @@ impl<'a> Model<'a> {
         action: Action,
         extra_fee: u64,
     ) -> RuleResult {
+        self.check_quota(Kind::from_action(&action))?;
         match action {
             Action::Transfer { recipient, amount } => {
                 self.transfer_funds(sender, recipient, amount, extra_fee)?

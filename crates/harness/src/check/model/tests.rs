@@ -14,8 +14,8 @@ use tovana_protocol::base::{Tag, Transaction, TransactionPosition, TxOut, Watche
 use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
     Action, Amount, AmountRedeem, BaseHeight, DepositConflict, DepositPurpose, Digest, Era,
-    Operation, Parameters, Payment, PaymentIdentity, PaymentKind, Proposal, Salt, Segment,
-    SignedAction, Vault, Vote, Withdrawal, encode,
+    MAX_REDEEM_VAULTS, Operation, Parameters, Payment, PaymentIdentity, PaymentKind, Proposal,
+    Salt, Segment, SignedAction, Vault, VaultIndex, Vote, Withdrawal, encode,
 };
 
 use super::{Chain, Model};
@@ -85,6 +85,7 @@ impl Generator {
         }
         if self.network.config.rules.get_era() >= Era::Three && self.rng.random_bool(0.1) {
             self.generate_seal(actor);
+            self.generate_failures(other);
         }
         match self.rng.random_range(0..42) {
             0 => self
@@ -241,6 +242,16 @@ impl Generator {
         let height = BaseHeight(self.network.get_height().next().0.saturating_sub(age_blocks));
         let seal = self.network.build_seal(signer, height);
         self.mine_transaction(seal);
+    }
+
+    /// Sometimes logs failing Redeems that use up to all of the quota, for the next steps to meet.
+    fn generate_failures(&mut self, sender: Actor) {
+        let vault_indexes = vec![VaultIndex(u32::MAX); MAX_REDEEM_VAULTS];
+        let redeem = encode(&self.network.sign_action(sender, Action::Redeem { vault_indexes }));
+        if let Some(&count) = [76, 77, 151, 152, 153].get(self.rng.random_range(0..15)) {
+            self.failed_segments.insert(self.network.quorum.header.segment_count);
+            self.network.log_segment(Segment::Operations(vec![redeem; count]));
+        }
     }
 
     /// Posts up to more Redeems than one transaction may hold.

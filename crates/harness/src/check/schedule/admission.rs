@@ -29,6 +29,8 @@ pub(super) struct Checkpoint {
     pub imported_height: BaseHeight,
     /// Of the imports that no earlier checkpoint or forced import has paid for.
     pub import_cost: u64,
+    /// Whether the settled imports had reached the rules of era 3 at its admission.
+    pub is_discounted: bool,
     pub poster_key: OutputKey,
     pub is_demanded: bool,
     /// What a paid demand has left to repay.
@@ -109,6 +111,7 @@ impl Schedule {
             window_end: self.height.add_blocks(self.parameters.availability_window),
             imported_height: header.base_height,
             import_cost: 0,
+            is_discounted: self.has_discount(),
             poster_key: posted.poster_key,
             is_demanded: false,
             posting_budget: 0,

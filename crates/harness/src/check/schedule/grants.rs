@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tovana_protocol::{BaseHeight, Digest, Era};
 
 use super::{ChainTransaction, Checkpoint, MAX_FORCED_IMPORTS_PER_HEIGHT, Mode, Schedule};
-use crate::check::cost::compute_import_cost;
+use crate::check::cost::{compute_import_cost, compute_log_cost};
 
 /// The limit of era 1.
 const MAX_SEGMENTS_PER_HEIGHT: u64 = 65_536;
@@ -29,6 +29,7 @@ pub(in crate::check) enum Limits {
         /// Segments and imports past these two, which the header declares, are no-ops.
         weight_bytes: u64,
         imported_height: BaseHeight,
+        is_discounted: bool,
         /// The sum of the checkpoint's grants, or `None` if this one is its last.
         max_cost: Option<u64>,
     },
@@ -64,6 +65,10 @@ impl Schedule {
         if cost * u64::from(MAX_FORCED_IMPORTS_PER_HEIGHT) > MAX_HEIGHT_COST {
             self.urgent_heights.insert(self.height);
         }
+    }
+
+    pub(super) fn has_discount(&self) -> bool {
+        self.get_active_era(self.era, self.step.forced_height.next()) >= Era::Three
     }
 
     /// The block at `height` must have been scanned.
@@ -115,12 +120,17 @@ impl Schedule {
         while let Some(checkpoint) = self.find_due_checkpoint() {
             let (weight_bytes, imported_height) =
                 (checkpoint.get_weight_bytes(), checkpoint.imported_height);
-            let cost = (weight_bytes + checkpoint.import_cost)
+            let (Checkpoint { start, end, .. }, is_discounted) =
+                (checkpoint, checkpoint.is_discounted);
+            let segment_count = end.log.get_leaf_count() - start.log.get_leaf_count();
+            let cost = (compute_log_cost(is_discounted, weight_bytes, segment_count)
+                + checkpoint.import_cost)
                 .max(MAX_HEIGHT_COST / MAX_CHECKPOINTS_PER_HEIGHT);
             let max_cost = (budget < cost).then_some(budget);
             grants.push(checkpoint.build_grant(Limits::Metered {
                 weight_bytes,
                 imported_height,
+                is_discounted,
                 max_cost,
             }));
             self.meter.granted_cost = max_cost.unwrap_or(0);

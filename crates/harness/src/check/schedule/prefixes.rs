@@ -53,6 +53,7 @@ impl Schedule {
     pub(super) fn admit_longest_prefix(&mut self, void_checkpoint: Checkpoint) {
         if let Some(mut prefix) = void_checkpoint.prefixes.into_longest() {
             prefix.import_cost = self.charge_imports(prefix.imported_height);
+            prefix.is_discounted = self.has_discount();
             self.pending.insert(self.checkpoint_count, prefix);
             self.checkpoint_count += 1;
         }

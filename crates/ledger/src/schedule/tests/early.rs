@@ -11,10 +11,10 @@ const LEASE: u32 = 540;
 const OTHER_SEED: u8 = 9;
 
 impl Fixture {
-    /// Returns era 2 at height 16, with a final checkpoint of one segment and `byte_count` bytes.
-    fn with_final_checkpoint(byte_count: u64) -> Self {
+    /// Returns the newest era at height 16, with a final checkpoint of one segment that costs about `cost`.
+    fn with_final_checkpoint(cost: u64) -> Self {
         let mut fixture = Self::from_era(Era::NEWEST);
-        fixture.quorum.header.byte_count = byte_count;
+        fixture.quorum.header.byte_count = count_bytes_of_cost(Era::NEWEST, cost);
         fixture.post_checkpoint(1).unwrap();
         fixture.advance_to(16);
         fixture
@@ -207,7 +207,8 @@ fn attested_data_never_reaches_the_limit_on_unsettled_data() {
             }
             let result = fixture.check_receipts();
             if result.is_ok() {
-                fixture.quorum.header.byte_count += MAX_HEIGHT_COST - 1_000;
+                fixture.quorum.header.byte_count +=
+                    count_bytes_of_cost(Era::NEWEST, MAX_HEIGHT_COST - 2_000);
                 fixture.post_checkpoint(1).unwrap();
             }
             matches!(result, Err(Suspension::UnsettledData { .. }))

@@ -3,6 +3,11 @@
 use crate::testkit::compare_eras;
 use tovana_protocol::base::{MAX_BLOCK_TRANSACTIONS, MAX_TRANSACTION_BYTES, TxIn};
 
+use tovana_protocol::{
+    Action, OPERATION_PREFIX_BYTES, Operation, Payment, PaymentIdentity, PaymentKind, SignedAction,
+    encode,
+};
+
 use super::*;
 use crate::cost::{EMPTY_BLOCK_COST, MAX_HEIGHT_COST};
 
@@ -112,12 +117,41 @@ fn delayed_checkpoints_settle_16_at_a_height() {
 
 #[test]
 fn checkpoint_takes_as_many_heights_as_its_declared_cost() {
-    let mut fixture = Fixture::from_era(Era::NEWEST);
-    fixture.quorum.header.base_height = BaseHeight(9);
-    fixture.quorum.header.byte_count = 2 * MAX_HEIGHT_COST - 9 * EMPTY_BLOCK_COST;
-    fixture.post_checkpoint(1).unwrap();
-    let counts = [0, 1, 2].map(|delay| fixture.advance_to(10 + WINDOW + delay).segment_count);
-    assert_eq!((counts, fixture.progress.forced_height), ([0, 0, 1], BaseHeight(9)));
+    for era in [Era::Two, Era::NEWEST] {
+        let mut fixture = Fixture::from_era(era);
+        fixture.quorum.header.base_height = BaseHeight(9);
+        fixture.quorum.header.byte_count =
+            count_bytes_of_cost(era, 2 * MAX_HEIGHT_COST - 9 * EMPTY_BLOCK_COST);
+        fixture.post_checkpoint(1).unwrap();
+        let counts = [0, 1, 2].map(|delay| fixture.advance_to(10 + WINDOW + delay).segment_count);
+        assert_eq!((counts, fixture.progress.forced_height), ([0, 0, 1], BaseHeight(9)));
+    }
+}
+
+/// Each base block has a checkpoint of one minute of keyed payments, in 20 side blocks a second.
+#[test]
+fn settlement_keeps_up_with_10_000_keyed_payments_a_second_from_era_3_on() {
+    let payment = Payment {
+        identity: PaymentIdentity::from_key(Digest::ZERO),
+        reference: "x".repeat(8),
+        kind: PaymentKind::Transfer { recipient: Address([0; 32]), amount: Amount(1) },
+    };
+    let pending_counts = [Era::Two, Era::NEWEST].map(|era| {
+        let mut fixture = Fixture::from_era(era);
+        let (network_id, action) =
+            (fixture.genesis.compute_network_id(), Action::Pay(payment.clone().into()));
+        let signed = SignedAction::sign(&network_id, &derive_key(0), 0, action);
+        let payment_bytes = OPERATION_PREFIX_BYTES + encode(&Operation::from(signed)).len();
+        for height in 10..20 {
+            fixture.advance_to(height);
+            fixture.quorum.header.byte_count += 600_000 * payment_bytes as u64;
+            fixture.quorum.header.base_height = BaseHeight(height - 1);
+            fixture.post_checkpoint(600_000 / 256 + 20 * 60).unwrap();
+        }
+        fixture.advance_to(20 + WINDOW);
+        list_pending_checkpoints(&fixture.store).count()
+    });
+    assert_eq!(pending_counts, [6, 0]);
 }
 
 #[test]
@@ -127,7 +161,10 @@ fn receipt_margin_includes_the_heights_of_execution() {
             let mut fixture = Fixture::from_era(Era::NEWEST);
             fixture.observe(Tag::Operations(Vec::new())).unwrap();
             fixture.advance_to(10 + TIMEOUT - (WINDOW / 4 + WINDOW + DELAY) - 100);
-            fixture.quorum.header.byte_count = height_count * MAX_HEIGHT_COST;
+            // Bytes that no checkpoint has declared yet count in full.
+            let era = if checkpoint_count == 0 { Era::Two } else { Era::NEWEST };
+            fixture.quorum.header.byte_count =
+                count_bytes_of_cost(era, height_count * MAX_HEIGHT_COST);
             for _ in 0..checkpoint_count {
                 fixture.post_checkpoint(1).unwrap();
             }

@@ -34,6 +34,11 @@ struct Fixture {
     ledger_committee: Option<Committee>,
 }
 
+/// Returns the `byte_count` at which a checkpoint of few segments costs about `cost` in `era`.
+fn count_bytes_of_cost(era: Era, cost: u64) -> u64 {
+    if era >= Era::Three { cost / 2 * 5 } else { cost }
+}
+
 fn derive_key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
 }

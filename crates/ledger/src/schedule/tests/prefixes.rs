@@ -157,7 +157,7 @@ fn prefix_of_a_fork_cannot_be_posted() {
 #[test]
 fn prefix_is_metered_by_its_own_header_under_a_new_index() {
     let (mut fixture, [mut prefix]) = Fixture::with_withheld_checkpoint([1]);
-    prefix.header.byte_count = 2 * MAX_HEIGHT_COST;
+    prefix.header.byte_count = count_bytes_of_cost(Era::NEWEST, 2 * MAX_HEIGHT_COST);
     prefix.header.base_height = BaseHeight(9);
     fixture.post_prefix(&prefix).unwrap();
     assert_eq!(fixture.advance_to(VOID_HEIGHT + 1).segment_count, 0);

@@ -1,6 +1,7 @@
 //! What era 2 changes, and later eras keep. Most tests run one history under both [`ERAS`], and
 //! expect a fault of era 1 first and its absence second.
 
+mod costly_operations;
 mod data_posts;
 mod deferred_actions;
 mod equivocations;

@@ -399,13 +399,14 @@ fn only_proofs_of_transactions_over_16_kib_share_a_quarter_of_the_quota() {
     }
 }
 
+/// From era 3 on, it counts toward the quota of failed operations.
 #[test]
-fn failed_operation_that_reads_no_transaction_writes_no_quota() {
+fn failed_operation_that_reads_no_transaction_writes_no_quota_in_era_2() {
     let mut network = start_network(ERA, 4);
     let proof = build_proof(0, network.mine_block(Vec::new()));
     let root = network.state.compute_root();
     assert_eq!(network.log_segment(Segment::Operations(vec![encode(&proof)])).len(), 1);
-    assert_eq!(network.state.compute_root(), root);
+    assert_eq!(network.state.compute_root() == root, ERA < Era::Three);
 }
 
 /// A wallet signs a withdrawal again when operators report its nonce as used, so a quorum can hold
