@@ -69,13 +69,16 @@ It can keep every honest transaction out of every second block. A crash stands f
 
 | Faults | Property that holds | States |
 |---|---|---|
-| Every node crashes at any time; also with two exits, two watchers, or the upgrade | A block in every watcher's custody settles before forced progress | 156,285 to 867,576 |
-| Watchers crash, and operators return within a day of one or by the cutoff; also with a faulty watcher, or two honest ones and no outbidding | Every receipt settles first | 970,296 to 1,109,554 |
-| Operators vanish, beside a faulty watcher; one or two exits | Custody, and each exit is imported or forced by `h + T` | 44,542; 221,994 |
-| A quorum forks and censors; also with a faulty watcher, or the upgrade | The same, for the blocks below the first conflicting header | 75,169 to 1,150,528 |
+| Every node crashes at any time; also with two exits, two watchers, or the upgrade | A block in every watcher's custody settles before forced progress | 191,221 to 959,561 |
+| Watchers crash, and operators return within a day of one or by the cutoff; also with a faulty watcher, or two honest ones and no outbidding | Every receipt settles first | 941,184 to 1,072,418 |
+| Operators vanish, beside a faulty watcher; one or two exits | Custody, and each exit is imported or forced by `h + T` | 40,926; 208,992 |
+| A quorum forks and censors; also with a faulty watcher, or the upgrade | The same, for the blocks below the first conflicting header | 72,301 to 1,060,032 |
+| The watcher can post only one block, or is away for one | Custody, and the exit's bound | 40,152; 82,318 |
+| A takeover drops the log in custody, and its committee vanishes | The next exit's bound | 15,497 |
+| Checkpoints settle early past an unsealed deadline, in an outage or beside a fork | Those of the first and fourth rows | 12,833; 43,350 |
 
-Logs have one or two blocks, and forks one more. With two blocks, the last row's faulty watcher and upgrade also held once, in 2,249,137 and 3,504,380 states. Two watchers with two blocks did not finish in four minutes.
-Each of nine weaker variants of the selected design has a counterexample.
+Logs have one or two blocks, and forks one more. With two blocks, the fourth row's faulty watcher and upgrade also held once before the review's repairs, in 2,249,137 and 3,504,380 states. Two watchers with two blocks did not finish in four minutes.
+Each of 14 weaker variants of the selected design has a counterexample.
 
 Wrong guesses on the way:
 
