@@ -21,7 +21,7 @@ const INPUT_TYPES: [(&str, &str); 4] = [
     ("protocol/src/operation.rs", "Operation"),
     ("protocol/src/operation.rs", "Action"),
     ("protocol/src/base/tag.rs", "Tag"),
-    ("replica/src/consensus/network.rs", "Channels"),
+    ("replica/src/consensus/channels.rs", "Channels"),
 ];
 
 /// A row of a table whose last column is `Test`.
