@@ -38,6 +38,26 @@ The local size has no trend. The index moves between 97 and 193 MB with its comp
 Of those, 128 are two addresses and a signature, and 23 are headers. At 1,000 transfers a second a block has a third of the transfers, so headers take 69 bytes and the sum is 241,
 which misses the goal of 200. Old snapshots add up to 26. Dropping old certificates would close that gap, but catch-up and the checker verify each one.
 
+A devnet of `c4f46e39` with one operator, one watcher and 100,000 skewed accounts took 540,000 transfers at 3,000 a second. It then changed to this build with a window of 0, and took as many again.
+It is one run of the development profile, on tmpfs. The operator's files, without journals:
+
+| | Transfers | Checkpoint pages | Log | Index | Archive | Ready after a kill: operator, watcher |
+|---|---|---|---|---|---|---|
+| `c4f46e39` | 540,013 | 85 MB | 69 MB | 68 MB | | 4.9 s, 4.1 s |
+| A minute after the upgrade | 540,013 | 0 | 71 MB | 37 MB | 73 MB | |
+| Later | 1,079,511 | 4 MB | 54 MB | 9 MB | 140 MB | 4.8 s, 3.2 s |
+
+That is 410 local bytes a transfer before, and about 135 archived bytes after. The log frees its space only at a later compaction. No restart was measured with a year of files.
+In the last of the six minutes of load, the busiest sender had 3 refusals and 503 timeouts, and no other sender had any. Its balance had probably run out, but we did not confirm that.
+
+## What the other tests found
+
+We ran 24 process tests with a window of 0 and chunks of 8 segments, among them whole games after the loss of a disk, withheld data and takeovers. Two failed: those that damage each file of a watcher
+in turn, when they reached the only copy of an archived index file. The node answered `unavailable` and reported the file, as designed, but it no longer repairs itself as it does for a local file.
+An automatic rebuild would turn one unreadable file, or a volume that is not mounted, into days without any history.
+
+The scrubber first visited chunks in order. After a restart in the middle of filling a new copy, it could then spend weeks in the filled half and report no fault. It now jumps between distant chunks.
+
 ## The growth of an idle node
 
 A node's memory had grown by about 2 KiB for each idle base block up to 19,284 blocks, with no plateau. We guessed that bounded memtables explained all of it. They explain about two thirds.

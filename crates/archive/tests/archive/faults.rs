@@ -80,6 +80,21 @@ fn either_copy_serves_reads_and_refills_the_other() {
     }
 }
 
+/// A restart in the middle of a fill leaves such a copy.
+#[test]
+fn a_copy_that_has_half_of_the_chunks_is_noticed_within_a_few_steps() {
+    const CHUNK_COUNT: u64 = 60;
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let paths = directories.each_ref().map(|directory| directory.path());
+    build_tree(&open_directories(&paths[1..]), CHUNK_COUNT / 2);
+    let (tree, archive) =
+        (build_tree(&open_directories(&paths[..1]), CHUNK_COUNT), open_directories(&paths));
+    let results = scrub_tree(&archive, &tree);
+    assert!(results[..8].iter().any(Result::is_err), "{results:?}");
+    scrub_tree(&archive, &tree);
+    read_log(&open_directories(&paths[1..]), &tree).unwrap();
+}
+
 #[test]
 fn a_missing_directory_is_not_created_and_fails_the_write() {
     let parent = tempfile::tempdir().unwrap();
