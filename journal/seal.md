@@ -115,6 +115,8 @@ The first row of the table above runs with no return delay, which only helps the
 `total_outage` in the settlement tests runs 12 seeded outages of 5 `T`, with conflicting exits, transfers, keys and a Redeem. Settlement ends with other accounts than
 the log's own order gives in all 12 in era 2, and in none in era 3.
 
+[Another entry](sealing-nodes.md) records what changed in the nodes.
+
 ## Costs and limits
 
 - Exits need a watcher's transaction. An attacker who outbids it for its slack of over 500 blocks, or its data posts for a whole window, delays them. In era 2 those bids would void receipts.

@@ -8,6 +8,8 @@
 //! | `demand` | Demands data that it could not download |
 //! | `demand-grant` | Lets each new cosigning watcher demand at no price |
 //! | `data-posting` | Posts demanded data |
+//!
+//! [`sealing`] and [`prefix`] decide for services of the node, which need the replica's log.
 
 mod archive;
 mod data;

@@ -8,7 +8,6 @@
 //! The history records no accomplice, because no promise covers the quorum's own receipts.
 
 use anyhow::{Context as _, ensure};
-use tovana_ledger::Rules;
 use tovana_ledger::schedule::SEGMENT_WEIGHT;
 use tovana_protocol::{Action, Address, Amount, Operation, Segment, Withdrawal, encode};
 
@@ -64,10 +63,6 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
 }
 
 async fn run_attacks(run: &Run, group_size: u64) -> anyhow::Result<()> {
-    ensure!(
-        Rules::from_genesis(run.get_genesis()).requires_seals(),
-        "forked-quorum needs era 3: earlier eras have no prefixes"
-    );
     let first_user = run.options.account_count / 2;
     let (first_exit, next_account) = (first_user + group_size, first_user + 2 * group_size);
     let tracker = CheckpointTracker::new(run.get_genesis());

@@ -8,7 +8,6 @@ use std::ops::Range;
 use anyhow::ensure;
 use futures::future::try_join_all;
 use tovana_client::api::route;
-use tovana_ledger::Rules;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{
     Action, Amount, Digest, Operation, Parameters, Payment, PaymentIdentity, PaymentKind, Receipt,
@@ -87,10 +86,6 @@ async fn run_outage(
     group_size: u64,
     measurements: &mut Vec<(&'static str, u64)>,
 ) -> anyhow::Result<()> {
-    ensure!(
-        Rules::from_genesis(run.get_genesis()).requires_seals(),
-        "total-outage needs era 3: earlier eras have no seal"
-    );
     // Each load has a third of the accounts, because the outage leaves the first one's nonces unknown.
     let third = run.options.account_count / 3;
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;

@@ -1,5 +1,5 @@
 //! Posts checkpoints of the replica's log, so that it settles before forced progress is near, and so
-//! that operators can front its withdrawals.
+//! that operators can front its withdrawals. Where that fails, it posts prefixes, and then the seal.
 
 pub(crate) mod draft;
 mod duty;

@@ -78,12 +78,17 @@ async fn track_uptime(context: &Context, sealer: &Mutex<Sealer>) -> ! {
 
 async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow::Result<()> {
     let (parameters, mut views) = (&context.genesis.parameters, context.settlement.watch_view());
+    // The forks and refusals of a replayed state say nothing about the log that is in custody now.
+    context.settlement.wait_for_height(context.base.get_finalized_height()).await;
     let mut posted: Option<(BaseHeight, PostHandle)> = None;
     loop {
         let view = views.borrow_and_update().clone();
         let unsealed_height = schedule::find_unsealed_height(&view.records, parameters);
         posted.take_if(|(sealed_height, handle)| {
-            unsealed_height.is_none_or(|it| it > *sealed_height) || handle.get_progress().is_err()
+            let is_pending = handle.get_progress().is_ok_and(|confirmation| {
+                confirmation.is_none_or(|it| it.position.height > view.height)
+            });
+            !is_pending || unsealed_height.is_none_or(|it| it > *sealed_height)
         });
         let mut result = Ok(None);
         if sealer.lock().process_schedule(&view.records, parameters) && posted.is_none() {
@@ -91,7 +96,12 @@ async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow:
                 tracing::debug!("cannot read the log in custody: {error:#}");
                 CustodyReport::Unavailable
             });
-            result = sealer.lock().process_report(&view.records, parameters, report);
+            let mut sealer = sealer.lock();
+            let previous = sealer.get_record();
+            result = sealer.process_report(&view.records, parameters, report);
+            if sealer.get_record() != previous {
+                tracing::error!(?report, "a faulty quorum keeps the log in custody from settling");
+            }
         }
         let result = result.and_then(|height| check_seat(context, &view).map(|()| height));
         if let Ok(Some(sealed_height)) = result {
