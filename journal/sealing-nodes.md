@@ -64,9 +64,13 @@ The cost is that a network with no early settlement fronts nothing above about 9
 
 An import costs 738,000 units, so one checkpoint of 4,320 blocks executes for 50 heights, and covers nothing until it has finished. With the 32 blocks before it and 6 after, that misses the goal of 60.
 A backlog that is older than `inclusion_timeout` is therefore checkpointed 720 imports at a time, and receipts resume with the part that has the last overdue operation.
+One run of `total-outage` with 4 operators, the default parameters and a test build, on an overloaded machine, resumed after 50 blocks.
 
 ## Tests
 
 `guard/tests/simulation/outages` runs the three state machines on the real schedule with the default parameters, against total outages and against a quorum that withholds, forks or overstates.
 It fails without each of five rules: the wait for the custody log, the uptime, the prefix, the custody limits and the proof of a fault. It has no fees and no data volume, and it models the replica's proof of a fault.
 The scenarios `total-outage` and `forked-quorum` run the real nodes.
+
+Two mistakes showed in the tests. The node first named no prefix of a withheld checkpoint that was shorter than its custody log, so the blocks below a conflict waited for another checkpoint. And the simulation first passed without the wait for
+the custody log, because `T` blocks of uptime settle that log anyway. The wait matters only if the watcher's posts are kept out, which the simulation now does.

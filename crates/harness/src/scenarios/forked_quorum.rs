@@ -110,12 +110,17 @@ impl Attack<'_> {
         self.next_account - 1
     }
 
-    /// Returns a length of the real log that includes a new recorded transfer.
+    /// Returns a length of the real log that includes a new recorded transfer, once the forger's
+    /// guard knows that log.
     async fn record_transfer(&mut self) -> anyhow::Result<u64> {
         let transfer = (self.take_account(), self.take_account(), Amount(7));
         record_transfers(self.run, vec![transfer]).await?;
         let certified = self.run.history.get_newest_certificate();
-        Ok(certified.context("no transfer has a receipt")?.header.segment_count)
+        let header = certified.context("no transfer has a receipt")?.header;
+        let admin = self.run.devnet.connect_admin(FORGER);
+        let has_block = async || Ok(admin.get_node_status().await?.side_height >= header.height);
+        wait_until("the forger has the transfer", STEP_TIMEOUT, has_block).await?;
+        Ok(header.segment_count)
     }
 
     /// Returns the index of the segment that holds `operation`.
@@ -147,7 +152,6 @@ impl Attack<'_> {
         let run = self.run;
         stop_mining(run, FORGER).await?;
         let receipted_count = self.record_transfer().await?;
-        stop_mining(run, FORGER).await?;
         let request = ForgeCheckpoint::new(&run.devnet, vec![build_filler()], true);
         let interval_ms = WAITING_BLOCK_INTERVAL_MS;
         let count = admit_forged_checkpoint(run, FORGER, request.clone(), interval_ms).await?;
@@ -197,7 +201,8 @@ impl Attack<'_> {
         let transfer =
             sign_first_action(run, accomplice, Action::Transfer { recipient: STRANGER, amount });
         // The longest checkpoint of a block replaces the others.
-        let segments = vec![Segment::Operations(vec![encode(&transfer)]), build_filler()];
+        let mut segments = vec![build_filler(); 3];
+        segments.push(Segment::Operations(vec![encode(&transfer)]));
         let request = ForgeCheckpoint {
             real_count: Some(index),
             ..ForgeCheckpoint::new(&run.devnet, segments, false)
