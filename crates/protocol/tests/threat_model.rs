@@ -62,6 +62,8 @@ fn parse_declarations(source: &str) -> Vec<String> {
 fn parse_members(source: &str, type_name: &str) -> Vec<String> {
     let (_, body) = source.split_once(&format!(" {type_name} {{\n")).expect(type_name);
     let lines = body.lines().take_while(|line| *line != "}");
+    // The epoch of `Channels` is the node's own value, and no input.
+    let lines = lines.filter(|line| line.trim() != "pub epoch: u64,");
     let names = lines.filter_map(|line| line.strip_prefix("    "));
     let names = names.map(|line| take_identifier(line.trim_start_matches("pub ")));
     names.filter(|name| !name.is_empty()).map(|name| format!("{type_name}::{name}")).collect()
