@@ -44,11 +44,14 @@ Each figure is the slowest region's p99 in ms, with the skipped terms in bracket
 |---|---|---|---|---|---|---|
 | 13 of 40 killed | 760 (23) | 696 (26) | 859 (3) | 567 (0) | 536 (1) | 526 (0) |
 | 4 of 13 killed | 1,444 (27) | 624 (21) | 661 (2) | 570 (0) | 691 (2) | 532 (0) |
+| The same, second seed | 1,163 (24) | 629 (21) | not run | | 539 (1) | 539 (0) |
+| The same, third seed | 1,681 (26) | 627 (21) | not run | | 533 (1) | 525 (0) |
 | 4 of 13 killed, all in the central region | 843 (23) | 790 (20) | not run | | 857 (2) | 540 (0) |
 | 4 of 13 slow by 700 ms, censoring or invalid | 1,161 (26) | 589 (28) | 657 (6) | 461 (2) | 576 (4) | 605 (4) |
 | 4 of 13 slow by 150 ms | 795 (7) | 533 (9) | 528 (3) | 553 (2) | 560 (2) | 526 (0) |
 
-The first 20 s depend mostly on whether the leader dies with its term, so single runs say little there. The column for exclusions includes the two fixes below.
+The first 20 s depend mostly on whether the leader dies with its term, so single runs say little there. With suspensions they also include the slow first connections that are described below.
+The columns for exclusions include both fixes of that section.
 Lying leaders still fail terms in the second period, because their first penalty is four turns.
 
 ## Terms and their order

@@ -24,7 +24,7 @@ large blocks, and at 10 s it already cut those under 7 Mbit/s. A shorter timeout
 So the replica has its own sockets. The kernel ends a connection whose data is not acknowledged for 3 s, which a stalled process does not cause until its buffers are full. The 10 s now limit only the time without progress. A dial gives up
 after 1.5 s, so a request leaves at least once a second. A stalled node repeats its vote to nullify every 400 ms.
 
-With three of seven operators cut off for 12 s, the waiting transfers had their receipts 1.2 to 2.0 s after the return, in eight seeds. The simulation models those timeouts, and has no real TCP. No partition of real machines was timed.
+With three of seven operators cut off for 12 s, the waiting transfers had their receipts 1.2 to 2.4 s after the return, in 14 seeds. The simulation models those timeouts, and has no real TCP. No partition of real machines was timed.
 
 ## Distant peers
 
@@ -36,4 +36,5 @@ A new HTTPS connection takes three round trips, and three limits were 1 s.
 | A connection | None completed above 500 ms | 2 s, and 3 s for the first read |
 | A watcher's turn with one operator | It cancelled the upload, so a large batch started again at each operator | An upload goes on after the turn, for up to 10 s |
 
-Requests for a missing block now back off to 1.3 s, because each answer is the whole block. `a_watcher_forwards_to_distant_operators_and_a_restarted_one_votes_again` delays reports and uploads by 1.3 s.
+Requests for a missing block now back off to 1.3 s, because each answer is the whole block. `a_watcher_forwards_to_distant_operators_and_a_restarted_one_votes_again` delays reports by 1.3 s,
+and fails without the doubling. It also passes without the change to uploads, probably because the watcher still uses the former URLs, so no test covers that change.
