@@ -43,7 +43,7 @@ stops every row for 10 or 110, because each row requires the lock's digest to be
 and a statement row, and a half-paid payroll of a released wallet would lack it. So only the store refuses a file that
 has gained rows. A device that lacks the payment pays the added rows, and no row twice. For the same reason its `lookup` cannot
 tell a finished payroll from a partly paid one. The first version called both paid. Now both are open, except after exactly one row,
-which is the same operation as a single transfer.
+which is the same operation as a single transfer. [Marks in the signatures](payroll-marks.md) have since resolved that.
 
 **A deposit's key.** A depositor may have no side balance, so it cannot write a key record.
 

@@ -112,6 +112,13 @@ impl Client {
         }
     }
 
+    /// Opens the connection to the preferred operator, so that the caller can work meanwhile.
+    pub async fn connect_preferred_operator(&self) {
+        if let Some(node) = self.directory.get_working_nearby_node() {
+            timeout(PROBE_TIMEOUT, node.call(&route::GET_STATUS, &[], &())).await.ok();
+        }
+    }
+
     /// Asks this operator first while it works. An unknown `address` has no effect.
     pub fn prefer_operator(&self, address: &Address) {
         let get_round_trip =

@@ -47,7 +47,7 @@ pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
     Conflict, DepositProgress, IdempotencyKey, PendingDeposit, Posting, RandomizedSigner,
-    TransferQuote, Wallet, WithdrawalProgress,
+    TransferQuote, Wallet, WithdrawalProgress, generate_sequence,
 };
 pub use watcher_accounts::WatcherAccount;
 pub use watchers::UnsafeVault;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::{BoxFuture, WeakShared, try_join_all};
+use futures::future::{BoxFuture, WeakShared, join, join_all, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt as _, StreamExt as _};
 use tovana_base_client::{BaseClient, ClientError as BaseError, HistoryEntry, ScriptHistory};
@@ -98,6 +98,17 @@ impl Client {
         }
         self.restore_recent_registry(snapshot, read_time);
         Ok(Some(self.get_registry_snapshot()))
+    }
+
+    /// Like [`Self::read_registry`], for a client without connections. The base ledger takes one
+    /// request at a time on each, so this opens one for each history while it reads the tip.
+    pub async fn connect_and_read_registry(&self) -> Result<Option<RegistrySnapshot>, ClientError> {
+        let watcher_count = self.get_registry_snapshot().registry.list_entries().count();
+        let connection_count =
+            if self.get_rules().has_watcher_registry() { watcher_count } else { 0 };
+        let connections =
+            join_all((0..connection_count).map(|_| self.get_base_client().get_tip_height()));
+        join(self.read_registry(), connections).await.0
     }
 
     /// Fails unless the copy is recent, because a retired committee could otherwise forge any proof.
@@ -231,27 +242,40 @@ impl<'a> Reader<'a> {
     }
 
     async fn read_tags(mut self) -> Result<Registry, BaseError> {
+        // The membership seldom changes, so the last leases are read at the same time.
+        let (tags, mut leases) =
+            try_join(self.list_membership_tags(), self.list_newest_leases(None)).await?;
+        for posted in tags.iter().rev() {
+            let earlier_leases = self.list_newest_leases(Some(posted.txid)).await?;
+            for posted in earlier_leases.iter().chain([posted]) {
+                posted.apply_to(&mut self.registry, self.context);
+            }
+        }
+        if !tags.is_empty() {
+            leases = self.list_newest_leases(None).await?;
+        }
+        leases.iter().for_each(|posted| posted.apply_to(&mut self.registry, self.context));
+        Ok(self.registry)
+    }
+
+    /// Lists the unread tags, newest first.
+    async fn list_membership_tags(&self) -> Result<Vec<PostedTag>, BaseError> {
         let (mut history, mut tags) = (self.open_history(Marker::Membership, None), Vec::new());
         while let Some(posted) =
             self.read_tag(&mut history, Marker::Membership, BaseHeight(0)).await?
         {
             tags.push(posted);
         }
-        for posted in tags.iter().rev() {
-            self.apply_newest_leases(Some(posted.txid)).await?;
-            posted.apply_to(&mut self.registry, self.context);
-        }
-        self.apply_newest_leases(None).await?;
-        Ok(self.registry)
+        Ok(tags)
     }
 
-    async fn apply_newest_leases(&mut self, end: Option<bitcoin::Txid>) -> Result<(), BaseError> {
+    async fn list_newest_leases(
+        &self,
+        end: Option<bitcoin::Txid>,
+    ) -> Result<Vec<PostedTag>, BaseError> {
         let searches =
             self.registry.list_entries().map(|entry| self.find_newest_lease(*entry, end));
-        for posted in try_join_all(Vec::from_iter(searches)).await?.into_iter().flatten() {
-            posted.apply_to(&mut self.registry, self.context);
-        }
-        Ok(())
+        Ok(try_join_all(Vec::from_iter(searches)).await?.into_iter().flatten().collect())
     }
 
     /// Anyone can replay an old renewal, so the newest lease need not be the last one posted. No

@@ -8,12 +8,13 @@ use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tovana_client::api::ErrorCode;
-use tovana_client::{ClientError, Conflict, Wallet};
+use tovana_client::{ClientError, Conflict, IdempotencyKey, Wallet, generate_sequence};
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::Amount;
 use tovana_protocol::base::{OutputKey, TxOut, Txid};
 
 use crate::call::{COIN_LOCK, Call};
+use crate::funding::KeyUse;
 use crate::{
     Error, Event, Failure, Method, Payee, Proof, Quote, Record, Signer, State, Store, Transport,
 };
@@ -116,24 +117,76 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         record: &mut Record,
         fee: Option<Amount>,
     ) -> Result<Quote, Error> {
-        let (destination, amount) = get_payment(record);
-        let (_, fee) = self.get_base_payer()?.quote_payment(destination, Some(amount), fee).await?;
-        record.method = Method::BasePayment { fee, funding: None };
-        Ok(Quote::new(record, fee))
+        let ((destination, amount), key) = (get_payment(record), record.get_base_key());
+        let (fee, has_funding) = match key {
+            None => (
+                self.get_base_payer()?.quote_payment(destination, Some(amount), fee).await?.1,
+                false,
+            ),
+            Some(key) => {
+                let Some(coins) = self.list_funded_coins(record, key).await? else {
+                    return Ok(Quote::default());
+                };
+                let client = self.get_coin_client()?;
+                let fee = client.select_fee(fee, client.quote_base_fee(), amount).await?;
+                if coins.is_empty() {
+                    self.sign_funding(record, key, amount.saturating_add(fee), fee).await?;
+                }
+                (fee, coins.is_empty())
+            }
+        };
+        record.method = Method::BasePayment { key, fee, funding: None };
+        Ok(Quote::new(record, fee).add_merge_fee(has_funding.then_some(fee)))
     }
 
-    /// The record is stored only with its transaction, or two copies could each sign one.
+    /// Returns `None` if `key` has a payment or a cancellation already.
+    async fn sign_funded_payment(
+        &self,
+        record: &mut Record,
+        key: IdempotencyKey,
+    ) -> Result<Option<(BaseFunding, Amount)>, Error> {
+        let Some((coins, fee)) = self.obtain_funded_coins(record, key).await? else {
+            return Ok(None);
+        };
+        let ((destination, amount), wallet) = (get_payment(record), self.get_coin_wallet()?);
+        let inputs = Vec::from_iter(coins.iter().map(|coin| coin.outpoint));
+        let outputs =
+            vec![TxOut::to_key(destination, amount).to_bitcoin(), self.build_payment_marker(key)];
+        let transaction =
+            wallet.sign_replacement(&inputs, generate_sequence(), outputs, fee).await?;
+        let ancestors = wallet.list_unsettled_ancestors(&transaction).await?;
+        Ok(Some((BaseFunding { transaction, ancestors, anchor_vout: None }, fee)))
+    }
+
+    /// A record without a key is stored only with its transaction, or two copies could each sign one.
     pub(crate) async fn pay_base(&self, record: &mut Record) -> Result<(), Error> {
+        self.check_signed_transaction(record).await?;
         let ((destination, amount), payer) = (get_payment(record), self.get_base_payer()?);
-        let Method::BasePayment { fee, funding } = record.method.clone() else { return Ok(()) };
+        let Method::BasePayment { key, fee, funding } = record.method.clone() else {
+            return Ok(());
+        };
         let (is_new, mut lock) = (funding.is_none(), None);
-        let funding = match funding {
-            Some(funding) => funding,
-            None => {
+        let funding = match (funding, key) {
+            (Some(funding), _) => funding,
+            (None, Some(key)) if record.is_cancelling => {
+                return self.end_base_key(record, key).await;
+            }
+            (None, _) => {
                 lock = Some(self.acquire_lock(COIN_LOCK).await?);
-                let reserved = self.list_reserved_coins().await?;
-                let funding = payer.fund_payment(destination, amount, fee, reserved).await?;
-                record.method = Method::BasePayment { fee, funding: Some(funding.clone()) };
+                let (funding, fee) = match key {
+                    Some(key) => match self.sign_funded_payment(record, key).await? {
+                        Some(signed) => signed,
+                        None => {
+                            drop(lock);
+                            return self.follow_base_key(record, key).await;
+                        }
+                    },
+                    None => {
+                        let reserved = self.list_reserved_coins().await?;
+                        (payer.fund_payment(destination, amount, fee, reserved).await?, fee)
+                    }
+                };
+                record.method = Method::BasePayment { key, fee, funding: Some(funding.clone()) };
                 self.save_record(record).await.map(|()| funding)?
             }
         };
@@ -148,6 +201,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             Ok(()) => {
                 self.progress.lock().paid_count += usize::from(is_new);
                 build_paid(txid)
+            }
+            Err(error @ ClientError::PaymentConflict(_)) if key.is_some() => {
+                lock.lock().take();
+                return self.end_transaction(record, ErrorCode::InvalidOperation, error).await;
             }
             Err(ClientError::PaymentConflict(conflict)) => {
                 self.resolve_conflict(&funding.transaction, conflict).await?
@@ -185,10 +242,15 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     pub(crate) async fn refresh_base_payment(&self, record: &mut Record) -> Result<(), Error> {
-        let Method::BasePayment { funding: Some(funding), .. } = &record.method else {
+        let Method::BasePayment { key: None, funding: Some(funding), .. } = &record.method else {
+            if let Some(txid) = self.refresh_base_key(record).await?
+                && self.get_coin_client()?.is_transaction_final(txid).await?
+            {
+                record.rows[0].state = build_paid(txid);
+            }
             return Ok(());
         };
-        let (client, transaction) = (self.get_coin_wallet()?.get_client(), &funding.transaction);
+        let (client, transaction) = (self.get_coin_client()?, &funding.transaction);
         for input in transaction.input.iter().map(|input| input.previous_output) {
             if let Some(txid) = client.find_final_spender(input).await? {
                 let conflict = Conflict::SpentInput { input: input.to_protocol(), txid };
@@ -206,9 +268,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         new_fee: Amount,
     ) -> Result<(), Error> {
         let is_open = !record.is_finished();
-        let Method::BasePayment { fee, funding: Some(BaseFunding { transaction, .. }) } =
-            &mut record.method
-        else {
+        let Method::BasePayment { fee, funding, .. } = &mut record.method else { return Ok(()) };
+        let Some(BaseFunding { transaction, .. }) = funding else {
+            *fee = if is_open { new_fee } else { *fee };
             return Ok(());
         };
         if new_fee < *fee {
@@ -216,7 +278,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             return Err(Error::InvalidRequest(message));
         }
         if is_open && new_fee > *fee {
-            let (inputs, payment) = (list_inputs(transaction), vec![transaction.output[0].clone()]);
+            // The last output is the change.
+            let payment_count = transaction.output.len().saturating_sub(1).max(1);
+            let (inputs, payment) =
+                (list_inputs(transaction), transaction.output[..payment_count].to_vec());
             let replace = self.get_coin_wallet()?.sign_replacement(
                 &inputs,
                 transaction.input[0].sequence,
@@ -237,11 +302,17 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             _ => Sequence::MAX,
         };
         let min_fee = record.get_base_fee().unwrap_or_default().saturating_add(Amount(1));
-        let rate = self.get_coin_wallet()?.get_client().quote_base_fee().await?;
+        let rate = self.get_coin_client()?.quote_base_fee().await?;
         let fee = rate.min(record.rows[0].terms.amount).max(min_fee);
-        if self.prepare_cancellation(record).await?
-            && self.spend_back(&record.list_reserved_coins(), sequence, fee).await?
-        {
+        let inputs = record.list_reserved_coins();
+        let has_inputs = match self.restore_funding(record).await?.map(KeyUse::into_coins) {
+            Some(Some(coins)) => {
+                inputs.iter().all(|input| coins.iter().any(|it| it.outpoint == *input))
+            }
+            Some(None) => false,
+            None => !inputs.is_empty(),
+        };
+        if has_inputs && self.spend_back(&inputs, sequence, fee).await? {
             record.fail_due_rows(&Failure::Cancelled);
             return Ok(());
         }

@@ -46,6 +46,8 @@ pub(crate) struct Progress {
     pub is_stored: bool,
     /// The operations that this call has created.
     pub own_ids: HashSet<OperationId>,
+    /// The first and the last row of a payroll, if they are in its current submission.
+    pub boundary_rows: Vec<Action>,
     pub paid_count: usize,
     pub receipt: Option<Receipt>,
     /// Shows that the call which created a payment without a key has yet to report it.

@@ -27,6 +27,9 @@ pub struct Chain {
     /// The nonce of a payment under the key that is no row of the record.
     pub(crate) foreign_nonce: Option<u64>,
     pub(crate) has_marker: bool,
+    /// Whether the chain starts with the first row of a payroll, and whether it ends with its last.
+    pub(crate) has_first_row: bool,
+    pub(crate) has_last_row: bool,
     /// Whether the device does not hold the payment, so that each payment under the key is a row.
     pub(crate) lists_rows: bool,
 }
@@ -44,6 +47,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             if record.is_cancelling {
                 return self.cancel_chain(record).await;
             }
+            let (is_payroll, open_count) = (
+                record.rows.len() > 1,
+                record.rows.iter().filter(|row| row.state.is_open()).count(),
+            );
             let rows = record.rows.iter_mut().filter(|row| row.state.is_open());
             let mut rows: Vec<_> = rows.take(batch_length).collect();
             let (mut previous, mut actions) = (chain.end.unwrap_or(Digest::ZERO), Vec::new());
@@ -53,6 +60,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 previous = read_link(&action).map_or(previous, |(_, digest)| digest);
                 actions.push(action);
             }
+            let first = actions.first().filter(|_| is_payroll && chain.end.is_none());
+            let last = actions.get(open_count - 1).filter(|_| is_payroll);
+            self.progress.lock().boundary_rows = first.into_iter().chain(last).cloned().collect();
             let batch = self.submit_keyed(actions, nonce).await?;
             // After a gap, the row in it has executed too, through an operation that is yet unknown.
             for ((index, executed), expected_index) in batch.included.iter().zip(0..) {
@@ -219,6 +229,11 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 }
             };
             (row.state, row.identity) = (self.accept_transfer(&executed), Some(identity));
+            let is_boundary = self.is_boundary(&executed.signed);
+            match identity.get_chain_link() {
+                Some((_, Digest::ZERO)) => chain.has_first_row = is_boundary,
+                _ => chain.has_last_row = chain.has_first_row && is_boundary,
+            }
         }
     }
 

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tovana_client::api::{CURSORS_PER_SEGMENT, ErrorCode, StatementEntry};
 use tovana_client::{
-    Client, ClientError, IdempotencyKey, Posting, SentAction, StatementFilter, Wallet,
+    AccountRead, Client, ClientError, IdempotencyKey, Posting, SentAction, StatementFilter, Wallet,
 };
 use tovana_keys::{Keys, ToBitcoin as _, ToProtocol as _};
+use tovana_ledger::EntryKind;
 use tovana_platform::time::{Instant, get_unix_time_ms, sleep};
 use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::{
@@ -46,8 +47,23 @@ impl ClientTransport {
         self.wallet.get_client()
     }
 
-    /// Returns the fee that the statement shows for the account's transfer in `receipt`.
-    pub async fn read_fee(&self, receipt: &Receipt) -> Option<Amount> {
+    /// Returns the fee of the account's transfer in `receipt`. `planned` has the account before that
+    /// transfer, and the quote of its fee.
+    pub async fn read_fee(
+        &self,
+        receipt: &Receipt,
+        planned: Option<(AccountView, Amount)>,
+    ) -> Option<Amount> {
+        // Only this transfer can have lowered the balance, so one proof can show the highest fee.
+        if let (Some((before, fee)), Operation::Signed(signed)) = (planned, &receipt.operation)
+            && let Some((_, amount)) = signed.action.get_transfer()
+            && let Ok(AccountRead { account, is_proved: true }) =
+                self.get_client().read_account(self.address).await
+            && (before.nonce, account.nonce.checked_sub(1)) == (signed.nonce, Some(signed.nonce))
+            && Amount::checked_sum([account.balance, amount, fee]) == Some(before.balance)
+        {
+            return Some(fee);
+        }
         let cursor = receipt.proof.segment_proof.leaf_index.checked_mul(CURSORS_PER_SEGMENT)?;
         let id = Some(receipt.operation.compute_id());
         let entry = self.find_entry(cursor, |entry| entry.cause.operation_id == id).await;
@@ -58,13 +74,13 @@ impl ClientTransport {
     async fn find_entry(
         &self,
         cursor: u64,
-        is_match: impl Fn(&StatementEntry) -> bool,
+        mut is_match: impl FnMut(&StatementEntry) -> bool,
     ) -> Result<Option<StatementEntry>, ClientError> {
         let filter = StatementFilter { account: Some(self.address), cursor, ..Default::default() };
         let mut statement = self.get_client().open_statement(filter).await?;
         while let Some(entries) = statement.read_page().await? {
             let mut debits = entries.into_iter().filter(|entry| entry.change.debit > Amount::ZERO);
-            if let Some(entry) = debits.find(&is_match) {
+            if let Some(entry) = debits.find(&mut is_match) {
                 return Ok(Some(entry));
             }
         }
@@ -97,10 +113,11 @@ impl ClientTransport {
         }
     }
 
-    /// Returns the posted actions in the transaction that has debited the account under `nonce`. It
-    /// reads the whole statement, so it is the last resort.
-    async fn list_posted(&self, nonce: u64) -> Result<Vec<SignedAction>, ClientError> {
-        let entry = self.find_entry(0, |entry| entry.cause.nonce == Some(nonce)).await?;
+    /// Returns the account's actions in the base transaction of `entry`.
+    async fn list_posted(
+        &self,
+        entry: Option<StatementEntry>,
+    ) -> Result<Vec<SignedAction>, ClientError> {
         match entry.and_then(|entry| entry.cause.txid) {
             Some(txid) => self.get_client().read_posted_actions(self.address, txid).await,
             None => Ok(Vec::new()),
@@ -114,7 +131,11 @@ impl ClientTransport {
     ) -> Result<Option<SignedAction>, ClientError> {
         let candidates = match is_pending {
             true => self.get_client().list_signed_posts(self.address).await?,
-            false => self.list_posted(nonce).await?,
+            // This reads the whole statement, so it is the last resort.
+            false => {
+                self.list_posted(self.find_entry(0, |it| it.cause.nonce == Some(nonce)).await?)
+                    .await?
+            }
         };
         for signed in candidates {
             if let Some(withdrawal) = signed.action.get_withdrawal()
@@ -222,9 +243,21 @@ impl Transport for ClientTransport {
             None if !is_withdrawal => {}
             executed => return Ok(executed),
         }
+        // The statement covers the proved root. An adjustment may hide a debit of forced progress.
+        let mut is_adjusted = false;
+        let has_nonce = |entry: &StatementEntry| {
+            is_adjusted &= entry.cause.nonce.is_none_or(|other| other > nonce);
+            is_adjusted |= entry.change.kind == EntryKind::Adjustment;
+            entry.cause.nonce == Some(nonce)
+        };
+        let entry = self.find_entry(0, has_nonce).await?;
+        // An exit that the ledger lists under a substitute nonce has used it, or the log has skipped it.
+        if entry.is_none() && !is_adjusted {
+            return Ok(None);
+        }
         // Anyone who has seen a signed transfer can post it.
         if let Some(signed) =
-            self.list_posted(nonce).await?.into_iter().find(|it| it.nonce == nonce)
+            self.list_posted(entry).await?.into_iter().find(|it| it.nonce == nonce)
         {
             let id = Operation::from(signed.clone()).compute_id();
             return Ok(Some(ExecutedAction { signed, id, receipt: None }));

@@ -62,11 +62,11 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     /// Makes every check of `request`, and computes its fees. It stores and sends nothing.
     pub async fn prepare(&self, request: Request) -> Result<Plan, Error> {
         let call = self.start_call(request.kind == Kind::Exit, &|_| {})?;
-        Call { is_quoted: true, ..call }.build_plan(request).await
+        Call { is_quoted: true, ..call }.build_exclusive_plan(request).await
     }
 
-    /// Like [`Self::prepare`], but saves a read: if the balance allows it, the quote of a transfer
-    /// assumes that each recipient is new.
+    /// Like [`Self::prepare`], but saves two reads. If the balance allows it, the quote of a transfer
+    /// assumes that each recipient is new. The key of another device's deposit is not refused.
     pub async fn prepare_unquoted(&self, request: Request) -> Result<Plan, Error> {
         self.start_call(request.kind == Kind::Exit, &|_| {})?.build_plan(request).await
     }
@@ -104,7 +104,8 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     }
 
     pub async fn pay(&self, request: Request, on_event: OnEvent<'_>) -> Result<Report, Error> {
-        self.execute(self.prepare_unquoted(request).await?, on_event).await
+        let call = self.start_call(request.kind == Kind::Exit, &|_| {})?;
+        self.execute(call.build_exclusive_plan(request).await?, on_event).await
     }
 
     /// Continues a stored payment, or its cancellation. It waits while another call runs it.
@@ -231,7 +232,16 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 self.pay_chain(record, nonce).await
             }
             Method::LegacyTransfers { .. } => self.pay_legacy(record).await,
-            Method::Withdrawal { .. } => self.pay_withdrawals(record, renews, true).await,
+            Method::Withdrawal { .. } => {
+                let was_cancelling = record.is_cancelling;
+                let result = self.pay_withdrawals(record, renews, true).await;
+                if record.is_cancelling == was_cancelling {
+                    return result;
+                }
+                // The run has found another device's cancellation.
+                self.cancel_withdrawals(record).await?;
+                Box::pin(self.pay_withdrawals(record, false, true)).await
+            }
             Method::Deposit { .. } => Box::pin(self.pay_deposit(record)).await,
             Method::BasePayment { .. } => Box::pin(self.pay_base(record)).await,
         }
@@ -287,8 +297,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     async fn cancel_unlisted(&self, record: &mut Record) -> Result<(), Error> {
         let found = self.read_unlisted(&record.id).await?;
         match found.method {
-            Method::Deposit { key: Some(key), .. } => {
-                return Box::pin(self.find_unlisted_deposit(record, key)).await;
+            _ if let Some(key) = found.get_base_key() => {
+                return Box::pin(self.find_unlisted_spend(record, key)).await;
             }
             // A hash chain of transfers does not show whether it has all of its rows.
             Method::Chained { .. } if found.rows.is_empty() => {
@@ -305,17 +315,19 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         self.list_recorded_rows(record).await
     }
 
-    /// Finds the withdrawals or the deposit under the key of a refreshed, unlisted `record`.
+    /// Finds the withdrawals, the deposit or the base payment under the key of a refreshed, unlisted `record`.
     async fn list_recorded_rows(&self, record: &mut Record) -> Result<(), Error> {
         match record.method {
             Method::Chained { key, chain: Chain { foreign_nonce: Some(nonce), .. }, .. } => {
                 self.list_locked_withdrawals(record, key, nonce).await
             }
             Method::Chained { key, .. } if record.rows.is_empty() => {
-                Box::pin(self.find_unlisted_deposit(record, key)).await
+                Box::pin(self.find_unlisted_spend(record, key)).await
             }
             // A payroll may have more rows, which are due or have been cancelled.
-            Method::Chained { .. } if record.rows.len() > 1 => {
+            Method::Chained { chain, .. }
+                if !chain.has_last_row && (chain.has_first_row || record.rows.len() > 1) =>
+            {
                 record.unlisted_state = Some(State::Open);
                 Ok(())
             }

@@ -6,6 +6,7 @@ pub(crate) const WITHDRAWAL_PREFIX: &str = "withdrawal-";
 pub(crate) const DEPOSIT_PREFIX: &str = "deposit-";
 pub(crate) const BASE_PAYMENT_PREFIX: &str = "base-";
 pub(crate) const LINK_PREFIX: &str = "link-";
+pub(crate) const REQUEST_PREFIX: &str = "request-";
 /// A withdrawal of era 1, which has no key.
 pub(crate) const UNKEYED_PREFIX: &str = "unkeyed-";
 const TRANSFER_PREFIX: &str = "transfer-";
@@ -38,6 +39,13 @@ pub(crate) fn is_generated_id(id: &str) -> bool {
     is_local_id(id)
         || parse_transfer_id(id).is_some()
         || [WITHDRAWAL_PREFIX, LINK_PREFIX].iter().any(|prefix| has_generated_form(id, prefix))
+}
+
+/// Whether a person or a program has chosen `id`, and so may have used it for another kind of payment.
+pub(crate) fn is_user_id(id: &str) -> bool {
+    let request_id =
+        id.strip_prefix(REQUEST_PREFIX).and_then(|it| parse_salt(it.split_once('-')?.0));
+    !is_generated_id(id) && request_id.is_none()
 }
 
 fn parse_salt(text: &str) -> Option<Salt> {

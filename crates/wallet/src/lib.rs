@@ -11,12 +11,14 @@
 #![allow(async_fn_in_trait)]
 
 mod base_payment;
+mod boundary;
 mod call;
 mod chain;
 mod client_transport;
 mod deposit;
 mod engine;
 mod error;
+mod funding;
 mod identifier;
 pub mod json;
 pub mod legacy;
@@ -55,3 +57,4 @@ pub use transport::{
     AccountView, ExecutedAction, KeyRead, Payout, RecordedWithdrawal, Submitted, Transport,
     UnpaidWithdrawal,
 };
+pub use withdrawal::KnownWithdrawals;

@@ -14,6 +14,7 @@ use tovana_client::{Client, ClientError, IdempotencyKey};
 use tovana_keys::parse_recipient;
 use tovana_protocol::{Action, Address, Amount, NetworkId, Operation, OperationId, Salt};
 
+use crate::identifier::REQUEST_PREFIX;
 use crate::{Error, Kind, Payee, Request, Terms};
 
 const SCHEME: &str = "tovana";
@@ -123,7 +124,7 @@ impl PaymentRequest {
 
     /// The key has the recipient, so that another payee who copies the `id` blocks no payment.
     pub(crate) fn format_key(&self) -> Option<String> {
-        self.id.map(|id| format!("request-{id}-{}", self.recipient))
+        self.id.map(|id| format!("{REQUEST_PREFIX}{id}-{}", self.recipient))
     }
 
     fn check_network(&self, network_id: &NetworkId) -> Result<(), Error> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join3};
 use serde::Serialize;
 use tovana_client::{ClientError, IdempotencyKey};
 use tovana_protocol::{Amount, Salt};
@@ -11,7 +11,7 @@ use crate::call::{Call, format_origin_lock};
 use crate::chain::Chain;
 use crate::identifier::{
     BASE_PAYMENT_PREFIX, DEPOSIT_PREFIX, UNKEYED_PREFIX, WITHDRAWAL_PREFIX, is_local_id,
-    parse_transfer_id,
+    is_user_id, parse_transfer_id,
 };
 use crate::{
     AccountView, Error, Failure, Kind, Method, Payee, Record, Request, Row, Signer, State, Store,
@@ -31,7 +31,7 @@ pub struct Quote {
     pub new_account_count: usize,
     /// The limit to which a deposit raises its fee.
     pub max_fee: Option<Amount>,
-    /// The fee of a transaction that prepares the coins of a deposit.
+    /// The fee of a transaction that prepares the coins of a deposit, or of a base payment with a key.
     pub merge_fee: Option<Amount>,
 }
 
@@ -65,6 +65,10 @@ impl Quote {
             (amounts.clone().count(), amounts.fold(Amount::ZERO, Amount::saturating_add));
         Self { due_count, amount, fee, total: amount.saturating_add(fee), ..Self::default() }
     }
+
+    pub(crate) fn add_merge_fee(self, merge_fee: Option<Amount>) -> Self {
+        Self { total: self.total.saturating_add(merge_fee.unwrap_or_default()), merge_fee, ..self }
+    }
 }
 
 impl Plan {
@@ -76,6 +80,11 @@ impl Plan {
     /// A transfer without a key has an empty `id` until it executes.
     pub fn get_record(&self) -> &Record {
         &self.record
+    }
+
+    /// Returns the account as the checks have read it. It is zero if they did not need it.
+    pub fn get_account(&self) -> AccountView {
+        self.account.0
     }
 
     pub(crate) fn for_untracked(record: Record) -> Self {
@@ -108,6 +117,21 @@ impl Record {
 }
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
+    /// Like [`Self::build_plan`], and also refuses the key of a deposit or a base payment.
+    pub(crate) async fn build_exclusive_plan(&self, request: Request) -> Result<Plan, Error> {
+        let is_side_payment = !matches!(request.kind, Kind::Deposit | Kind::BasePayment);
+        let name = request.key.as_deref().filter(|id| is_side_payment && is_user_id(id));
+        let Some(key) = name.and_then(|name| IdempotencyKey::from_text(name).ok()) else {
+            return self.build_plan(request).await;
+        };
+        let (plan, is_used) =
+            join(self.build_plan(request), Box::pin(self.is_base_key_used(key))).await;
+        let plan = plan?;
+        let is_new =
+            matches!(plan.origin, Origin::Request) && plan.record.list_states().all(State::is_due);
+        if is_new && is_used { Err(Error::KeyReused { id: plan.record.id }) } else { Ok(plan) }
+    }
+
     pub(crate) async fn build_plan(&self, mut request: Request) -> Result<Plan, Error> {
         request.check_fields(self.get_address())?;
         let stored = match &request.key {
@@ -137,11 +161,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             (record, origin) =
                 (stored.clone().apply_request(&record), Origin::Store(stored.into()));
         } else if request.key.is_none() && !request.allows_equal {
-            let get_class = |it: &Record| {
-                if it.get_kind() == Kind::Exit { Kind::Withdrawal } else { it.get_kind() }
-            };
             let is_equal = |other: &Record| {
-                get_class(other) == get_class(&record)
+                other.has_kind_of(&record)
                     && (other.rows.iter().map(|row| &row.terms).eq(&request.rows)
                         || other.clone().match_rows(&record).is_ok())
             };
@@ -150,7 +171,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let (quote, account) = match (request.kind, &origin) {
             _ if record.is_finished() || record.is_cancelling => Default::default(),
             (Kind::Transfer, Origin::NewTransfer) => {
-                self.quote_transfers(&record, self.transport.read_account(false).await?).await?
+                let (account, new_count) =
+                    join(self.transport.read_account(false), self.count_new_payee(&record)).await;
+                self.quote_transfers(&record, account?, new_count).await?
             }
             (Kind::Transfer, _) => self.check_transfers(&mut record).await?,
             (Kind::Withdrawal | Kind::Exit, _) => {
@@ -158,18 +181,30 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                     || !self.has_identities() && !matches!(origin, Origin::Store(_));
                 self.check_withdrawals(&mut record, request.fee, is_new).await?
             }
+            (Kind::Deposit | Kind::BasePayment, _) if record.get_txid().is_some() => {
+                let signed_fee = record.get_base_fee().unwrap_or_default();
+                if let Some(fee) = request.fee.filter(|&fee| fee != signed_fee) {
+                    return Err(Error::InvalidRequest(format!(
+                        "fee is {fee}, and the signed {} has {signed_fee}; `resume` can raise the \
+                         max_fee of a deposit, and the fee of a base payment",
+                        request.kind
+                    )));
+                }
+                Default::default()
+            }
             (Kind::Deposit, _) => {
                 (Box::pin(self.check_deposit(&mut record, &request)).await?, Default::default())
             }
-            (Kind::BasePayment, _) => {
-                (self.check_base_payment(&mut record, request.fee).await?, Default::default())
-            }
+            (Kind::BasePayment, _) => (
+                Box::pin(self.check_base_payment(&mut record, request.fee)).await?,
+                Default::default(),
+            ),
         };
         let is_reused = |state: &State| matches!(state, State::Failed(Failure::KeyReused { .. }));
-        let has_foreign_row =
-            matches!(record.method, Method::Chained { chain, .. } if chain.foreign_nonce.is_some());
+        let is_other_file = matches!(record.method, Method::Chained { chain, .. }
+            if chain.foreign_nonce.is_some() || chain.has_last_row && !record.is_finished());
         if !matches!(origin, Origin::Store(_))
-            && (has_foreign_row || record.list_states().any(is_reused))
+            && (is_other_file || record.list_states().any(is_reused))
         {
             return Err(Error::KeyReused { id: record.id });
         }
@@ -179,7 +214,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     fn check_era(&self, request: &Request) -> Result<(), ClientError> {
         let has_ledger_key =
             request.key.as_deref().is_some_and(|it| parse_transfer_id(it).is_none())
-                && request.kind != Kind::Deposit;
+                && !matches!(request.kind, Kind::Deposit | Kind::BasePayment);
         let feature = match request.kind {
             _ if self.has_identities() => return Ok(()),
             _ if request.rows.iter().any(|terms| !terms.reference.is_empty()) => "a reference",
@@ -236,7 +271,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 let (fee, max_fee) = (Amount::ZERO, request.max_fee.unwrap_or_default());
                 Method::Deposit { key, fee, max_fee, certified: None }
             }
-            (Kind::BasePayment, ..) => Method::BasePayment { fee: Amount::ZERO, funding: None },
+            (Kind::BasePayment, _, key) => {
+                Method::BasePayment { key, fee: Amount::ZERO, funding: None }
+            }
         };
         let (created_ms, is_reported) = (self.transport.get_unix_time_ms(), request.key.is_some());
         Ok((Record { created_ms, is_reported, ..Record::new(id, method, rows) }, origin))
@@ -294,8 +331,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
         if let (Kind::BasePayment, Payee::Base(destination)) = (request.kind, request.rows[0].payee)
         {
-            let (amount, fee) =
+            let (mut amount, fee) =
                 self.get_base_payer()?.quote_payment(destination, None, request.fee).await?;
+            if let Some(key) = request.key.as_deref().map(IdempotencyKey::from_text).transpose()?
+                && self.read_base_key(key, None).await?.into_coins().is_some_and(|it| it.is_empty())
+            {
+                amount = amount.saturating_sub(fee).max(Amount(1));
+            }
             request.fee = request.fee.or(Some(fee)).filter(|_| fee > Amount::ZERO);
             return Ok(amount);
         }
@@ -343,23 +385,40 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         &self,
         record: &mut Record,
     ) -> Result<(Quote, AccountView), Error> {
-        let (account, result) = join(self.estimate_account(), self.refresh_record(record)).await;
+        let count_new = self.count_new_payee(record);
+        let (account, result, new_count) =
+            join3(self.estimate_account(), self.refresh_record(record), count_new).await;
         result?;
-        match self.quote_transfers(record, account?).await {
+        match self.quote_transfers(record, account?, new_count).await {
             // The balance may already lack rows that another device has paid since the refresh.
             Err(Error::Client(ClientError::InsufficientBalance { .. })) => {
                 let account = self.read_shared_account(true).await?;
                 self.refresh_record(record).await?;
-                self.quote_transfers(record, account).await
+                self.quote_transfers(record, account, None).await
             }
             result => result,
         }
     }
 
+    /// Reads whether the payee of a single transfer is new, beside the other reads of its quote.
+    fn count_new_payee(
+        &self,
+        record: &Record,
+    ) -> impl Future<Output = Option<usize>> + use<'_, S, T, G> {
+        let (payee, transport) = (record.rows.first().map(|row| row.terms.payee), &self.transport);
+        let payee = payee.filter(|_| self.is_quoted && record.rows.len() == 1);
+        async move {
+            let Payee::Account(address) = payee? else { return None };
+            transport.count_new_accounts(&[address], false).await.ok()
+        }
+    }
+
+    /// `new_count` is one node's count of the new accounts, if it has been read.
     async fn quote_transfers(
         &self,
         record: &Record,
         mut account: AccountView,
+        new_count: Option<usize>,
     ) -> Result<(Quote, AccountView), Error> {
         let get_recipient = |row: &Row| match row.terms.payee {
             Payee::Account(address) if row.state.is_due() => Some(address),
@@ -383,9 +442,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         };
         // One node's word is enough unless the number of new accounts could decide the check.
         let is_close = account.balance < build_quote(recipients.len()).total;
-        let quote = build_quote(match is_close || self.is_quoted {
-            true => self.transport.count_new_accounts(&recipients, is_close).await?,
-            false => recipients.len(),
+        let quote = build_quote(match new_count.filter(|_| !is_close) {
+            Some(count) => count,
+            None if is_close || self.is_quoted => {
+                self.transport.count_new_accounts(&recipients, is_close).await?
+            }
+            None => recipients.len(),
         });
         self.check_balance(&mut account, quote.total).await.map(|()| (quote, account))
     }

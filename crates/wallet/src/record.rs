@@ -59,7 +59,12 @@ pub enum Method {
         certified: Option<Box<PendingDeposit>>,
     },
     /// `funding` is the newest version, and is `None` until it is signed.
-    BasePayment { fee: Amount, funding: Option<BaseFunding> },
+    BasePayment {
+        #[serde(default)]
+        key: Option<IdempotencyKey>,
+        fee: Amount,
+        funding: Option<BaseFunding>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -243,6 +248,22 @@ impl Record {
         }
     }
 
+    /// Returns the key that the base ledger records for a deposit or a base payment.
+    pub(crate) fn get_base_key(&self) -> Option<IdempotencyKey> {
+        match self.method {
+            Method::Deposit { key, .. } | Method::BasePayment { key, .. } => key,
+            _ => None,
+        }
+    }
+
+    pub(crate) fn forget_transaction(&mut self) {
+        match &mut self.method {
+            Method::Deposit { certified, .. } => *certified = None,
+            Method::BasePayment { funding, .. } => *funding = None,
+            _ => {}
+        }
+    }
+
     /// Lists the base coins that no other transaction may spend while this payment is open.
     pub fn list_reserved_coins(&self) -> Vec<OutPoint> {
         match &self.method {
@@ -278,12 +299,16 @@ impl Record {
         }
     }
 
+    /// A withdrawal and an exit count as one kind.
+    pub(crate) fn has_kind_of(&self, other: &Self) -> bool {
+        let merge_exit = |kind| if kind == Kind::Exit { Kind::Withdrawal } else { kind };
+        merge_exit(self.get_kind()) == merge_exit(other.get_kind())
+    }
+
     /// Returns this record with its rows in the order of `requested`. Fails unless both have the
     /// same terms, because a payment is immutable under its identifier.
     pub(crate) fn match_rows(mut self, requested: &Self) -> Result<Self, Error> {
-        let is_deposit = |record: &Self| record.get_kind() == Kind::Deposit;
-        let is_comparable =
-            self.rows.len() == requested.rows.len() && is_deposit(&self) == is_deposit(requested);
+        let is_comparable = self.rows.len() == requested.rows.len() && self.has_kind_of(requested);
         let mut groups = HashMap::<_, Vec<_>>::new();
         for row in self.rows.into_iter().rev() {
             groups.entry(row.terms.clone()).or_default().push(row);

@@ -114,7 +114,6 @@ impl Request {
         let unsupported_fields = [
             ("fee", self.fee.is_some() && kind == Kind::Transfer),
             ("max_fee", self.max_fee.is_some() && kind != Kind::Deposit),
-            ("key", self.key.is_some() && kind == Kind::BasePayment),
             ("is_whole_balance", self.is_whole_balance && kind == Kind::Deposit),
             ("reference", !rows[0].reference.is_empty() && spends_coins),
         ];

@@ -34,10 +34,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     ) -> Result<(), Error> {
         locks.push(self.acquire_lock(NONCE_LOCK).await?);
         // An unfinished payment may have used many nonces that the store does not show yet.
-        if self.transport.get_time().saturating_sub(read_time) > MAX_ACCOUNT_AGE
-            || !self.engine.store.list_unfinished().await?.is_empty()
-        {
-            let latest = self.transport.read_account(true).await?;
+        let has_unfinished = !self.engine.store.list_unfinished().await?.is_empty();
+        if has_unfinished || self.transport.get_time().saturating_sub(read_time) > MAX_ACCOUNT_AGE {
+            let latest = self.transport.read_account(has_unfinished).await?;
             account = AccountView { nonce: latest.nonce.max(account.nonce), ..latest };
         }
         let nonce = self.find_next_nonce(&account).await?;

@@ -11,6 +11,9 @@ use crate::Error;
 pub trait Signer {
     fn get_address(&self) -> Address;
 
+    /// Whether a signature takes only microseconds and no approval, so that hundreds may be tried.
+    fn is_local(&self) -> bool;
+
     /// Returns an Ed25519 signature of `unsigned`. Each `entropy` gives another signature, and so
     /// another operation. Only era 1 and imported payments need equal arguments to give equal
     /// signatures, and zero to give that of RFC 8032.
@@ -28,6 +31,10 @@ pub trait Signer {
 impl Signer for Keys {
     fn get_address(&self) -> Address {
         self.get_address()
+    }
+
+    fn is_local(&self) -> bool {
+        true
     }
 
     async fn sign_action(

@@ -7,10 +7,11 @@ use tovana_protocol::Amount;
 use tovana_protocol::base::TxOut;
 use tovana_wallet::{
     ClientTransport, Engine, Error, Event, Failure, Kind, MemoryStore, Outcome, Payee, Request,
-    Terms,
+    Store as _, Terms,
 };
 
 use crate::support::Fixture;
+use crate::wallet_user::TIMEOUT;
 
 const BLOCK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(300);
 const AMOUNT: Amount = Amount(50_000);
@@ -21,8 +22,10 @@ async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow
     let devnet =
         tovana_harness::devnet::Devnet::start(fixture.options.build_devnet_config()).await?;
     devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
-    let (client, keys) =
-        (Client::new(devnet.network.clone())?, devnet.config.get_accounts().derive_account_keys(0));
+    let (client, keys) = (
+        Client::new(devnet.network.clone())?.with_timeout(TIMEOUT),
+        devnet.config.get_accounts().derive_account_keys(0),
+    );
     let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(1_000_000)).to_bitcoin();
     devnet.base_admin.request_coins(vec![coin; 2]).await?;
     let start_device = || {
@@ -57,7 +60,8 @@ async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow
     let plan = first.prepare(build_request("planned")).await?;
     let cancellation = start_device().cancel("planned", &|_| {}).await?;
     assert!(matches!(cancellation.outcome, Outcome::Failed(Failure::Cancelled)));
-    assert!(matches!(first.execute(plan, &|_| {}).await, Err(Error::KeyReused { .. })));
+    let report = first.execute(plan, &|_| {}).await?;
+    assert!(matches!(report.outcome, Outcome::Failed(Failure::Cancelled)), "{report:?}");
 
     let balance = client.get_account(keys.get_address()).await?.balance;
     assert_eq!(balance.0, devnet.config.starting_balance.0 - 110);
@@ -66,6 +70,16 @@ async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow
     assert!(matches!((&report.outcome, &repeat.outcome), (Outcome::Paid, Outcome::Paid)));
     assert_eq!((report.is_repeat(), repeat.is_repeat()), (false, true));
     assert_eq!(repeat.record.get_txid(), report.record.get_txid());
+    for kind in [Kind::Transfer, Kind::BasePayment] {
+        let payee = match kind {
+            Kind::Transfer => Payee::Account(keys.get_address()),
+            _ => Payee::Base(keys.claim.get_output_key()),
+        };
+        let request =
+            Request { kind, rows: vec![Terms::new(payee, AMOUNT)], ..build_request("paid") };
+        let result = start_device().pay(request, &|_| {}).await;
+        assert!(matches!(result, Err(Error::KeyReused { .. })), "{kind}: {result:?}");
+    }
     assert_eq!(client.get_account(keys.get_address()).await?.balance.0, balance.0 + AMOUNT.0);
     Ok(())
 }
@@ -77,7 +91,7 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
         tovana_harness::devnet::Devnet::start(fixture.options.build_devnet_config()).await?;
     let (client, admin) = (Client::new(devnet.network.clone())?, &devnet.base_admin);
     // Each case has its own account, so that their coins are separate.
-    let keys = [0, 1, 2].map(|index| devnet.config.get_accounts().derive_account_keys(index));
+    let keys = [0, 1, 2, 3, 4].map(|index| devnet.config.get_accounts().derive_account_keys(index));
     let start_device = |index: usize| {
         let transport = ClientTransport::new(Wallet::new(client.clone(), keys[index].clone()));
         Engine::new(MemoryStore::default(), transport, keys[index].clone())
@@ -96,7 +110,7 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
     for index in 0..keys.len() {
         request_coin(index, 1_000_000).await?;
     }
-    let devices = [0, 1, 2].map(start_device);
+    let devices = [0, 1, 2, 3].map(start_device);
     for (index, device) in devices.iter().enumerate() {
         let registered = Notify::new();
         let report_registered = |event| {
@@ -111,9 +125,37 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
             () = registered.notified() => {}
         }
     }
+    // The last device stops between its funding and its certificates.
+    let (last_device, certifying) = (start_device(4), Notify::new());
+    let report_certifying = |event| {
+        if event == Event::Certifying {
+            certifying.notify_one();
+        }
+    };
+    let mut paused = Box::pin(last_device.pay(build_request(4), &report_certifying));
+    tokio::select! {
+        biased;
+        () = certifying.notified() => {}
+        result = &mut paused => panic!("the deposit ended with {result:?}"),
+    }
+    assert_eq!(last_device.get_store().list_unfinished().await?.len(), 1);
     admin.drop_transactions(None).await?;
     request_coin(0, 100_000_000).await?;
     admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
+
+    let report = paused.await?;
+    assert!(matches!(report.outcome, Outcome::Paid), "{report:?}");
+
+    // Another device spends the input of the funding, and so the first one must fund again.
+    let rows = vec![Terms::new(Payee::Base(keys[3].claim.get_output_key()), Amount(1))];
+    let report = start_device(3).pay(Request::new(Kind::BasePayment, rows), &|_| {}).await?;
+    assert!(matches!(report.outcome, Outcome::Paid), "{report:?}");
+    let report = devices[3].resume("may", Default::default(), &|_| {}).await?;
+    assert!(matches!(report.outcome, Outcome::Open(_)), "{report:?}");
+    let cancellation = devices[3].cancel("may", &|_| {}).await?;
+    for report in [cancellation, start_device(3).pay(build_request(3), &|_| {}).await?] {
+        assert!(matches!(report.outcome, Outcome::Failed(Failure::Cancelled)), "{report:?}");
+    }
 
     let report = start_device(0).pay(build_request(0), &|_| {}).await?;
     assert!(matches!(report.outcome, Outcome::Paid), "{report:?}");
@@ -129,7 +171,9 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
     assert!(matches!(report.outcome, Outcome::Failed(Failure::Cancelled)), "{report:?}");
 
     let start = devnet.config.starting_balance.0;
-    for (keys, expected) in keys.iter().zip([start + AMOUNT.0, start - 110, start]) {
+    for (keys, expected) in
+        keys.iter().zip([start + AMOUNT.0, start - 110, start, start, start + AMOUNT.0])
+    {
         assert_eq!(client.get_account(keys.get_address()).await?.balance.0, expected);
     }
     Ok(())

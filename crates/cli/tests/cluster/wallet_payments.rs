@@ -152,9 +152,7 @@ async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
     };
     // The watcher's signature comes with the receipt, so one connection is enough.
     assert_eq!(count_connections(&["send", &recipient, "1"]).await, (1, 0));
-    // The list of unpaid withdrawals has no proof, so `f + 1` nodes must agree on it.
-    let (operator_connections, watcher_connections) = count_connections(&["balance"]).await;
-    assert_eq!(operator_connections + watcher_connections, 2);
+    assert_eq!(count_connections(&["balance"]).await, (1, 0));
 
     let hints = std::fs::read_to_string(user.find_store_directory().join("account/hints.json"));
     let (hints, mut remembered) = (hints.unwrap(), devnet.list_operators());

@@ -98,9 +98,7 @@ impl Wallet {
         let mut coins = self.list_unreserved_coins().await?;
         coins.retain(|owned| !reserved.contains(&owned.coin.outpoint));
         let inputs = select_coins(coins, sum_costs(&outputs, fee), MAX_INPUT_COUNT)?;
-        // The highest bit disables the relative lock time of BIP 68.
-        let sequence = Sequence(rand::random::<u32>() | 1 << 31);
-        Ok(self.sign_spend_with_sequence(&inputs, outputs, fee, sequence))
+        Ok(self.sign_spend_with_sequence(&inputs, outputs, fee, generate_sequence()))
     }
 
     /// Signs a transaction that spends exactly `outpoints`, which are the wallet's, into `outputs`.
@@ -206,6 +204,12 @@ impl Wallet {
         }
         transaction
     }
+}
+
+/// Returns a sequence number that gives a transaction a txid of its own.
+pub fn generate_sequence() -> Sequence {
+    // The highest bit disables the relative lock time of BIP 68.
+    Sequence(rand::random::<u32>() | 1 << 31)
 }
 
 /// Takes only confirmed coins if they are enough, because a sender can replace an unconfirmed one.

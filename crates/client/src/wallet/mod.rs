@@ -22,6 +22,7 @@ use tovana_protocol::{
     SignedAction,
 };
 
+pub use self::coins::generate_sequence;
 pub use self::conflict::Conflict;
 pub use self::deposit::{DepositProgress, PendingDeposit};
 pub use self::identity::IdempotencyKey;

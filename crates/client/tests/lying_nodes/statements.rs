@@ -4,13 +4,16 @@ use std::time::UNIX_EPOCH;
 
 use axum::routing::get;
 use axum::{Json, Router};
+use serde_json::json;
 use tovana_client::api::server::Query;
 use tovana_client::api::{
     BalanceChange, Cause, EntryKind, HeaderQuery, StatementEntry, StatementPage, route,
 };
 use tovana_client::{Client, StatementFilter, Wallet};
 use tovana_protocol::{Amount, CertifiedHeader, Header, SideHeight};
+use tovana_wallet::Transport as _;
 
+use crate::fixture::Fixture;
 use crate::mock::{Behaviour, derive_keys, start_network};
 
 /// A liar gives the right digest, so that only the comparison with its page exposes it.
@@ -77,4 +80,49 @@ async fn slow_clock_hides_no_entry_of_a_statement() {
     let filter = StatementFilter { start_ms: Some(timestamp_ms), ..Default::default() };
     let mut statement = Client::new(network).unwrap().open_statement(filter).await.unwrap();
     assert_eq!(statement.read_page().await.unwrap(), Some(page.entries));
+}
+
+/// After forced progress, the ledger lists the exit that has used a nonce under a substitute one.
+#[tokio::test]
+async fn nonce_without_a_receipt_has_paid_nothing_if_the_statement_has_no_debit_for_it() {
+    let cases = [
+        (EntryKind::Exit, Some(1 << 52), true),
+        (EntryKind::Transfer, Some(0), false),
+        (EntryKind::Adjustment, None, false),
+    ];
+    for (kind, nonce, is_known) in cases {
+        let fixture = Fixture::start().await;
+        let address = fixture.wallet.get_address();
+        let change =
+            BalanceChange { debit: Amount(5), ..BalanceChange::new(address, kind, Amount(995)) };
+        let cause = Cause { nonce, ..Cause::default() };
+        let entries = vec![StatementEntry { cursor: 1, timestamp_ms: 1, change, cause }];
+        let page = StatementPage { entries, next_start: None };
+        {
+            let chain = &mut *fixture.chain.lock();
+            chain.accounts.insert(address, (Amount(995), 1));
+            let header = Header {
+                height: SideHeight(1_000),
+                segment_count: 1,
+                ..Header::from_genesis(&chain.genesis)
+            };
+            for (path, body) in [
+                (route::FIND_HEADER.path, json!(chain.sign_header(header))),
+                (route::GET_PAST_BALANCE.path, json!(1_000)),
+                (route::GET_STATEMENT_DIGEST.path, json!(page.compute_digest())),
+                (route::LIST_STATEMENT_ENTRIES.path, json!(page)),
+            ] {
+                chain.set_response(0..5, path, body);
+            }
+        }
+        let timeout = std::time::Duration::from_secs(if is_known { 60 } else { 2 });
+        let wallet =
+            fixture.wallet.clone().with_client(fixture.client.clone().with_timeout(timeout));
+        let result = tovana_wallet::ClientTransport::new(wallet).read_nonce(0).await;
+        assert_eq!(
+            result.as_ref().ok().map(Option::is_none),
+            is_known.then_some(true),
+            "{kind:?}: {result:?}"
+        );
+    }
 }

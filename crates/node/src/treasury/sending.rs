@@ -53,6 +53,11 @@ impl Signer for DebitRecorder {
         self.0.keys.get_address()
     }
 
+    /// Each signature is a database write.
+    fn is_local(&self) -> bool {
+        false
+    }
+
     async fn sign_action(
         &self,
         network_id: &NetworkId,

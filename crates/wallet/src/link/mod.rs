@@ -96,7 +96,7 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         let (payee, reference) =
             (Payee::Account(link.get_address()), format!("{FUNDING_REFERENCE}{amount}"));
         let request = Request::new(Kind::Transfer, vec![Terms { payee, amount: total, reference }]);
-        let mut plan = call.build_plan(Request { key: Some(id), ..request }).await?;
+        let mut plan = call.build_exclusive_plan(Request { key: Some(id), ..request }).await?;
         plan.record.is_reported &= is_named;
         if plan.quote.due_count > 0 {
             let fee = plan.quote.total.saturating_sub(amount);

@@ -94,7 +94,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         };
         let (reservation, mut sent) = (guard.reservation.clone(), Vec::new());
         for (action, nonce) in actions.into_iter().zip(reservation.nonces.start..) {
-            let signed = self.sign_action(nonce, action, self.transport.generate_entropy()).await?;
+            let signed = self.sign_keyed(nonce, action).await?;
             sent.push(self.register_action(signed));
         }
         let (submission, interruption) =

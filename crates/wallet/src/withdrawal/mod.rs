@@ -8,11 +8,13 @@ mod attempts;
 mod keys;
 mod outcome;
 mod run;
+mod untracked;
 
 use futures::future::join;
 use tovana_client::ClientError;
 use tovana_protocol::{Amount, Parameters};
 
+pub use self::untracked::KnownWithdrawals;
 use crate::call::Call;
 use crate::{AccountView, Error, Method, Quote, Record, Row, Signer, State, Store, Transport};
 
@@ -37,7 +39,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let mut account = result.and(account.map_err(Error::from))?;
         let due_rows: Vec<_> = record.rows.iter().filter(|row| row.state.is_due()).collect();
         // Only a row that is due needs a fee, so congestion stops no repeat.
-        if due_rows.is_empty() {
+        if due_rows.is_empty() || record.is_cancelling {
             return Ok((Quote::default(), account));
         }
         let given_fee = given_fee.or(Some(stored_fee).filter(|&fee| fee > Amount::ZERO));
@@ -80,7 +82,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 .unwrap_or_default(),
             false => refresh.await?,
         };
-        match record.rows.iter().any(|row| outcome::is_locked_out(row, &locks)) {
+        record.is_cancelling |= record.rows.iter().any(|row| outcome::is_cancelled(row, &locks));
+        match !record.is_cancelling
+            && record.rows.iter().any(|row| outcome::is_locked_out(row, &locks))
+        {
             true => Err(Error::KeyReused { id: record.id.clone() }),
             false => Ok(()),
         }

@@ -11,13 +11,8 @@ use crate::call::{Call, NONCE_LOCK, run_concurrently};
 use crate::chain::build_transfer;
 use crate::pipeline::BatchEnd;
 use crate::{
-    Attempt, Error, Failure, KeyRead, Method, Payee, Proof, Record, Row, Signer, State, Store,
-    Terms, Transport, UnpaidWithdrawal,
+    Attempt, Error, Failure, KeyRead, Method, Proof, Record, Row, Signer, State, Store, Transport,
 };
-
-/// How many of the newest records are compared with the nodes' list of unpaid withdrawals. The
-/// ledger sees a Payout a few blocks after the wallet does.
-const RECENT_RECORD_COUNT: usize = 256;
 
 type LockReads = HashMap<IdempotencyKey, LockRead>;
 
@@ -210,6 +205,11 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
     /// Marks the lock of each row that has not executed, or else uses its nonce.
     pub(crate) async fn cancel_withdrawals(&self, record: &mut Record) -> Result<(), Error> {
+        // Only a proof ends a row, and the watchers of an exit give none.
+        Box::pin(self.engine.start_call(false, self.on_event)?.mark_locks(record)).await
+    }
+
+    async fn mark_locks(&self, record: &mut Record) -> Result<(), Error> {
         let mut start = self.transport.get_time();
         let mut due_count = usize::MAX;
         loop {
@@ -300,53 +300,17 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         record.method = Method::Withdrawal { fee, is_forced: false };
         self.refresh_withdrawals(record).await
     }
-
-    /// Returns the unpaid withdrawals of the account that the store lacks.
-    pub(crate) async fn find_untracked(&self, is_forced: bool) -> Result<Option<Record>, Error> {
-        let (unpaid, store) = (self.transport.list_unpaid_withdrawals().await?, &self.engine.store);
-        if unpaid.is_empty() {
-            return Ok(None);
-        }
-        let mut records = store.list_unfinished().await?;
-        records.extend(store.list_records(None, RECENT_RECORD_COUNT).await?);
-        let (mut connectors, mut nonces) = (HashSet::new(), HashSet::new());
-        for state in records.iter().flat_map(Record::list_states) {
-            connectors.extend(state.get_attempt().map(|it| it.withdrawal.connector.outpoint));
-            if let State::Executed { nonce, .. } | State::Paid(Proof { nonce: Some(nonce), .. }) =
-                state
-            {
-                nonces.insert(*nonce);
-            }
-        }
-        let (tip, mut rows, mut fee) =
-            (self.transport.read_base_tip().await?, Vec::new(), Amount::ZERO);
-        for UnpaidWithdrawal { nonce, withdrawal, signed, is_debited } in unpaid {
-            if connectors.contains(&withdrawal.connector.outpoint)
-                || is_debited && nonces.contains(&nonce)
-            {
-                continue;
-            }
-            let terms = Terms::new(Payee::Base(withdrawal.destination), withdrawal.amount);
-            let row =
-                signed.as_ref().and_then(|it| read_row(&it.action)).unwrap_or(Row::new(terms));
-            fee = withdrawal.fee;
-            let is_watch_only = signed.is_none() || !is_debited;
-            let attempt = Box::new(Attempt { withdrawal, nonce, height: tip, is_watch_only });
-            let state = match is_debited {
-                true => State::Executed { nonce, attempt: Some(attempt) },
-                false => State::Attempted(attempt),
-            };
-            rows.push(Row { state, ..row });
-        }
-        let record =
-            Record::new("untracked".to_owned(), Method::Withdrawal { fee, is_forced }, rows);
-        Ok(Some(record).filter(|record| !record.rows.is_empty()))
-    }
 }
 
 /// Whether several rows share one lock, so that another version of them may have taken it.
 pub(super) fn is_file(record: &Record) -> bool {
     matches!(record.rows.as_slice(), [first, second, ..] if get_lock(first) == get_lock(second))
+}
+
+/// Whether `row` is due, and its lock has a marker, which no node has proved.
+pub(super) fn is_cancelled(row: &Row, locks: &LockReads) -> bool {
+    row.state.is_due()
+        && get_lock(row).and_then(|(key, _)| locks.get(&key)).is_some_and(|it| it.is_marked)
 }
 
 /// Whether `row` is due, and cannot execute because its lock has another owner or a marker.

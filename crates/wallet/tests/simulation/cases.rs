@@ -225,13 +225,7 @@ fn any_device_looks_a_payment_up_by_its_identifier() {
             let paid = fixture.resume(&fixture.store, &id).await;
             let found = engine.lookup(&id).await.unwrap();
             assert_eq!(found.record.rows, paid.record.rows);
-            // The ledger does not record how many rows a payroll has.
-            match (kind, row_count) {
-                (Kind::Transfer, 2..) => {
-                    assert!(matches!(found.outcome, Outcome::Open(Error::Unlisted)))
-                }
-                _ => assert_paid(&found, 0),
-            }
+            assert_paid(&found, 0);
         });
     }
 }
@@ -425,20 +419,5 @@ fn unaffordable_imported_payroll_pays_nobody() {
             Outcome::Open(_)
         ));
         assert!(rows.iter().all(|terms| fixture.count_executions(terms) == 0));
-    });
-}
-
-/// The first row of a payroll is the same operation as a single transfer under that key.
-#[test]
-#[should_panic(expected = "an unfinished payroll is shown as paid")]
-fn payroll_that_has_paid_only_its_first_row_is_open_on_another_device() {
-    Fixture::run(Era::NEWEST, async |fixture| {
-        fixture.interrupt(build_request(Kind::Transfer, Some("may"), 3)).await;
-        fixture.log_first_action();
-        let found = fixture.start_engine(&MemoryStore::default()).lookup("may").await.unwrap();
-        assert!(
-            matches!(found.outcome, Outcome::Open(_)),
-            "an unfinished payroll is shown as paid"
-        );
     });
 }

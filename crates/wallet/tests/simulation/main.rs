@@ -4,6 +4,7 @@
 //! prints each command's result.
 
 mod cases;
+mod devices;
 mod fixture;
 mod links;
 mod process;

@@ -1,6 +1,5 @@
 //! `balance` and `watch`, which need no passphrase.
 
-use std::collections::HashSet;
 use std::pin::pin;
 
 use anyhow::Context as _;
@@ -9,13 +8,10 @@ use serde_json::json;
 use tovana_client::api::UnpaidWithdrawal;
 use tovana_client::{AccountRead, BaseBalance, Client};
 use tovana_protocol::{Address, Amount};
-use tovana_wallet::{Proof, SqliteStore, State, Store as _};
+use tovana_wallet::{KnownWithdrawals, SqliteStore, Store as _};
 
 use super::history::describe_reference;
 use super::session::Session;
-
-/// The nodes list a withdrawal as unpaid for a few blocks after the wallet has seen its Payout.
-const RECENT_RECORD_COUNT: usize = 256;
 
 #[derive(clap::Args)]
 pub struct BalanceArguments {
@@ -44,9 +40,16 @@ pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> any
     let (key_file, store) = (session.load_key_file()?, session.open_store().await?);
     let read_side_ledger = async {
         let client = session.connect().await?;
-        let read = read_account(&client, address, arguments.allow_unproved).await?;
+        let (read, listed) =
+            tokio::try_join!(read_account(&client, address, arguments.allow_unproved), async {
+                Ok(client.list_unpaid_withdrawals(address, 1).await)
+            },)?;
+        // The proved balance lacks each debited withdrawal, so a node that hides one hides no money.
         // While the side ledger runs, it executes a posted exit within a few blocks.
-        let untracked = list_untracked_withdrawals(session, &store, !read.is_proved).await?;
+        let untracked = match read.is_proved && listed.is_ok_and(|it| it.is_empty()) {
+            true => Vec::new(),
+            false => list_untracked_withdrawals(session, &store, !read.is_proved).await?,
+        };
         anyhow::Ok((read, untracked))
     };
     let base_keys = Vec::from_iter(key_file.list_base_keys());
@@ -115,19 +118,9 @@ pub async fn list_untracked_withdrawals(
     if unpaid.is_empty() {
         return Ok(Vec::new());
     }
-    let records =
-        [store.list_unfinished().await?, store.list_records(None, RECENT_RECORD_COUNT).await?];
-    let (mut connectors, mut nonces) = (HashSet::new(), HashSet::new());
-    for state in records.iter().flatten().flat_map(|record| &record.rows).map(|row| &row.state) {
-        connectors.extend(state.get_attempt().map(|it| it.withdrawal.connector.outpoint));
-        if let State::Executed { nonce, .. } | State::Paid(Proof { nonce: Some(nonce), .. }) = state
-        {
-            nonces.insert(*nonce);
-        }
-    }
-    let untracked = unpaid.into_iter().enumerate().filter(|(index, it)| {
-        connectors.insert(it.withdrawal.connector.outpoint)
-            && !(*index < debited_count && nonces.contains(&it.nonce))
+    let mut known = KnownWithdrawals::load(store).await?;
+    let untracked = (unpaid.into_iter().enumerate()).filter(|(index, it)| {
+        known.insert(&it.withdrawal, (*index < debited_count).then_some(it.nonce))
     });
     Ok(untracked.map(|(_, it)| it.withdrawal.amount).collect())
 }

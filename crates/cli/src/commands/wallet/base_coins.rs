@@ -1,4 +1,4 @@
-//! `send-base` and `descriptor`, which need no node of the side ledger.
+//! `send-base` and `descriptor`, which need the side ledger only to check a name.
 
 use serde_json::json;
 use tovana_keys::Keys;
@@ -7,6 +7,7 @@ use tovana_protocol::base::OutputKey;
 use tovana_spreadsheet::parse_amount;
 use tovana_wallet::{Kind, Payee, Request, Terms};
 
+use super::options::IdentityOptions;
 use super::payment::{Presentation, pay_request};
 use super::session::Session;
 use crate::base_address::{format_base_address, parse_base_address};
@@ -25,16 +26,21 @@ pub struct SendArguments {
     /// The base ledger fee [default: enough for the next block]
     #[arg(long, value_parser = parse_amount)]
     fee: Option<Amount>,
-    /// Make a second payment, although an equal one is unfinished.
-    #[arg(long)]
-    new: bool,
+    #[command(flatten)]
+    identity: IdentityOptions,
+}
+
+impl SendArguments {
+    pub fn has_name(&self) -> bool {
+        self.identity.idempotency_key.is_some()
+    }
 }
 
 pub async fn send_coins(session: &Session, arguments: SendArguments) -> anyhow::Result<()> {
-    let SendArguments { address, amount, all, fee, new } = arguments;
+    let SendArguments { address, amount, all, fee, identity } = arguments;
     let rows = vec![Terms::new(Payee::Base(address), amount.unwrap_or_default())];
-    let request = Request::new(Kind::BasePayment, rows);
-    let request = Request { fee, is_whole_balance: all, allows_equal: new, ..request };
+    let request =
+        Request { fee, is_whole_balance: all, ..identity.build_request(Kind::BasePayment, rows) };
     pay_request(session, &session.open_engine().await?, request, Presentation::default()).await
 }
 

@@ -58,7 +58,8 @@ pub async fn request_coins(session: &Session, arguments: FaucetArguments) -> any
     let admin_url = session.load_network()?.base_admin_url;
     let admin_url =
         admin_url.context("only a devnet has a faucet; the network file has no base_admin_url")?;
-    let txid = AdminClient::new(&admin_url).request_coins(vec![output.to_bitcoin()]).await?;
+    let admin = AdminClient::new(&admin_url);
+    let txid = session.timer.run_if(true, admin.request_coins(vec![output.to_bitcoin()])).await??;
     let text = format!("Received {} in base coins in transaction {txid}", arguments.amount);
     session.console.print_result(&json!({ "txid": txid, "amount": arguments.amount }), text)
 }

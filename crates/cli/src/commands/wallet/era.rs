@@ -5,10 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context as _;
 use tovana_client::{Client, Network};
-use tovana_protocol::{EraStart, FormatVersion};
+use tovana_protocol::{Era, EraStart, FormatVersion};
 
 use super::files::write_json;
-use super::new_watchers::{apply_stored_watchers, store_new_watchers};
+use super::new_watchers::{apply_stored_watchers, update_watchers};
 use super::session::Session;
 use crate::files::read_json;
 
@@ -34,20 +34,31 @@ pub fn apply_stored_era(session: &Session, mut network: Network) -> Network {
 /// Takes effect for the clients that are built afterwards. Fails if the era is unknown.
 pub async fn follow_upgrade(session: &Session) -> anyhow::Result<()> {
     let result = store_new_era(session).await;
-    if let Err(error) = store_new_watchers(session).await {
+    if let Err(error) = update_watchers(session).await {
         tracing::debug!("cannot check for new watchers: {error:#}");
     }
     result.inspect_err(|error| tracing::debug!("cannot check for an upgrade: {error:#}"))
 }
 
-/// For a command that works in any era, and otherwise needs only one connection.
-pub async fn follow_upgrade_if_due(session: &Session) {
-    let (Ok(_), Ok(network)) = (session.load_key_file(), session.load_network()) else { return };
+/// For a command that otherwise needs only one connection. If it `needs_keys`, it fails unless the
+/// nodes say whether era 1 has ended. The rules of any later era work in the following ones too.
+pub async fn follow_upgrade_if_due(session: &Session, needs_keys: bool) -> anyhow::Result<()> {
+    let (Ok(_), Ok(network)) = (session.load_key_file(), session.load_network()) else {
+        return Ok(());
+    };
+    let era = network.genesis.get_era();
+    if era == Era::One && needs_keys {
+        return follow_upgrade(session).await;
+    }
     let path = get_era_path(session, &network).with_extension("checked");
     let age = read_json::<SystemTime>(&path).ok().and_then(|time| time.elapsed().ok());
-    if age.is_none_or(|age| age > CHECK_INTERVAL) && write_json(&path, &SystemTime::now()).is_ok() {
-        tokio::time::timeout(CHECK_TIMEOUT, follow_upgrade(session)).await.ok();
+    if era.get_next().is_some()
+        && age.is_none_or(|age| age > CHECK_INTERVAL)
+        && write_json(&path, &SystemTime::now()).is_ok()
+    {
+        tokio::time::timeout(CHECK_TIMEOUT, store_new_era(session)).await.ok();
     }
+    Ok(())
 }
 
 async fn store_new_era(session: &Session) -> anyhow::Result<()> {

@@ -126,7 +126,7 @@ async fn create_link(
             .console
             .confirm_payment(&json!({ "amount": amount, "fee": fee, "total": total }), text)?;
     }
-    let context = Context { is_file: false, quote: Some(plan.quote) };
+    let context = Context::from_plan(&plan, false);
     execute_plan(session, engine, plan, key, context).await
 }
 

@@ -20,7 +20,7 @@ pub struct Arguments {
 }
 
 pub async fn show_payment(session: &Session, Arguments { id }: Arguments) -> anyhow::Result<()> {
-    let engine = session.open_engine().await?;
+    let engine = session.open_connected_engine().await?;
     let stored = engine.get_store().load_record(&id).await?;
     session.timer.extend_for_rows(stored.as_ref().map_or(0, |record| record.rows.len()));
     let report = session.timer.run_if(true, engine.lookup(&id)).await.flatten()?;
@@ -38,7 +38,7 @@ pub async fn show_payment(session: &Session, Arguments { id }: Arguments) -> any
 }
 
 pub async fn cancel_payment(session: &Session, Arguments { id }: Arguments) -> anyhow::Result<()> {
-    let (engine, client) = (session.open_engine().await?, session.get_client()?);
+    let (engine, client) = (session.open_connected_engine().await?, session.get_client()?);
     let stored = engine.get_store().load_record(&id).await?;
     let payment = stored.as_ref().map_or(format!("the payment {id:?}"), |it| format!("the {it}"));
     let spends_coins = stored

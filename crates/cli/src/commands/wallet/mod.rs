@@ -104,7 +104,7 @@ enum Command {
     /// Pay someone who has no account, with a link that she collects or you cancel.
     #[command(subcommand)]
     Link(link::Command),
-    /// Pay a base ledger address from the base coins. Needs only the base ledger.
+    /// Pay a base ledger address from the base coins. Without --name, it needs only the base ledger.
     SendBase(base_coins::SendArguments),
     /// Move side balance to the base ledger. It becomes a forced exit if no operator pays.
     Withdraw(withdraw::WithdrawArguments),
@@ -135,25 +135,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         run_command(&session, arguments.command).await
     };
     let result = result.await;
-    session.save_hints();
+    session.save_caches().await;
     result.map_err(|error| session.console.report_error(error))
 }
 
 async fn follow_era(session: &Session, command: &Command) -> anyhow::Result<()> {
     use Command::{Balance, Cancel, Deposit, Exit, Link, Lookup, Refresh, Resume, Send, Withdraw};
     let follow_upgrade = era::follow_upgrade(session);
+    let follow_if_due = async |needs_keys| {
+        session.timer.run_if(true, era::follow_upgrade_if_due(session, needs_keys)).await?
+    };
     match command {
-        Send(arguments) if arguments.is_plain_transfer() => {
-            session.timer.run_if(true, era::follow_upgrade_if_due(session)).await?
-        }
+        Send(arguments) => follow_if_due(!arguments.is_plain_transfer()).await?,
         Link(link::Command::Exit { .. }) => drop(follow_upgrade.await),
+        Link(_) | Cancel(_) | Lookup(_) => follow_if_due(true).await?,
         Balance(_) | Command::Request(request::Command::Lookup { .. }) => {
-            era::follow_upgrade_if_due(session).await
+            follow_if_due(false).await?
         }
-        // With the rules of era 1, they would refuse the keys of a later era.
-        Send(_) | Link(_) | Cancel(_) | Lookup(_) => {
-            session.timer.run_if(true, follow_upgrade).await??
-        }
+        Command::SendBase(arguments) if arguments.has_name() => follow_upgrade.await?,
         Withdraw(_) => follow_upgrade.await?,
         Exit(arguments) if arguments.needs_era_2() => follow_upgrade.await?,
         // Any other exit must not depend on a node's answer.

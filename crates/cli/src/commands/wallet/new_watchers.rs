@@ -7,7 +7,7 @@ use tovana_client::{Client, Network, NodeEntry};
 use tovana_protocol::FormatVersion;
 
 use super::files::write_json;
-use super::registry::restore_registry;
+use super::registry::{restore_registry, update_registry};
 use super::session::Session;
 use crate::files::read_json;
 
@@ -31,12 +31,19 @@ pub fn apply_stored_watchers(session: &Session, mut network: Network) -> Network
     network
 }
 
-pub async fn store_new_watchers(session: &Session) -> anyhow::Result<()> {
+/// Reads the registry whatever the age of its copy.
+pub async fn update_watchers(session: &Session) -> anyhow::Result<()> {
     session.load_key_file()?;
     let client = Client::new(session.load_network()?)?.with_timeout(Duration::ZERO);
-    restore_registry(&client, &session.get_files(&client));
+    let files = session.get_files(&client);
+    restore_registry(&client, &files);
     // After a failed read, the stored copy may still name a new watcher.
-    tokio::time::timeout(REGISTRY_TIMEOUT, client.read_registry()).await.ok();
+    update_registry(&client, &files, REGISTRY_TIMEOUT).await.ok();
+    store_new_watchers(session, &client).await
+}
+
+/// Stores the watchers that the registry of `client` has, and its network lacks.
+pub async fn store_new_watchers(session: &Session, client: &Client) -> anyhow::Result<()> {
     let (network, found) = (client.get_network(), client.find_new_watchers().await);
     if found.is_empty() {
         return Ok(());

@@ -41,7 +41,7 @@ pub async fn pay_request(
     if plan.quote.due_count > 0 {
         session.console.confirm_payment(&value, text)?;
     }
-    let context = Context { is_file, quote: Some(plan.quote) };
+    let context = Context::from_plan(&plan, is_file);
     execute_plan(session, engine, plan, key, context).await
 }
 
@@ -85,6 +85,8 @@ fn describe_plan(plan: &Plan) -> (serde_json::Value, String) {
     let Quote { due_count, amount, fee, total, new_account_count, max_fee, merge_fee } = plan.quote;
     let (rows, record) = (plan.get_rows(), plan.get_record());
     let payee = rows[0].terms.payee.to_string();
+    let merge_note =
+        merge_fee.map(|it| format!(" Preparing the coins costs another {it}.")).unwrap_or_default();
     match record.get_kind() {
         Kind::Transfer => {
             let row_count = rows.len();
@@ -127,19 +129,19 @@ fn describe_plan(plan: &Plan) -> (serde_json::Value, String) {
             )
         }
         Kind::Deposit => {
-            let mut text = format!(
-                "Depositing {amount}. Base ledger fee: {fee}, raised up to {} if it does not confirm.",
+            let text = format!(
+                "Depositing {amount}. Base ledger fee: {fee}, raised up to {} if it does not \
+                 confirm.{merge_note}",
                 max_fee.unwrap_or(fee)
             );
-            text.extend(merge_fee.map(|it| format!(" Preparing the coins costs another {it}.")));
             (
                 json!({ "amount": amount, "fee": fee, "max_fee": max_fee, "merge_fee": merge_fee }),
                 text,
             )
         }
         Kind::BasePayment => (
-            json!({ "amount": amount, "fee": fee, "destination": payee }),
-            format!("Sending {amount} in base coins to {payee}. Fee: {fee}."),
+            json!({ "amount": amount, "fee": fee, "merge_fee": merge_fee, "destination": payee }),
+            format!("Sending {amount} in base coins to {payee}. Fee: {fee}.{merge_note}"),
         ),
     }
 }

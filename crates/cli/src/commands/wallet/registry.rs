@@ -1,7 +1,7 @@
 //! The wallet's copy of the watcher registry, by which it refuses a retired committee's receipts.
 //! Losing it costs only time. A deposit reads the registry itself, whatever the copy's age.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use tovana_client::{Client, MAX_REGISTRY_AGE, REGISTRY_READ_TIMEOUT};
@@ -27,25 +27,27 @@ pub fn restore_registry(client: &Client, files: &NetworkFiles) {
     }
 }
 
-pub async fn refresh_registry(client: &Client, files: &NetworkFiles) {
+/// Returns whether the copy was old, and has been replaced.
+pub async fn refresh_registry(client: &Client, files: &NetworkFiles) -> bool {
     let age = load_file(files).and_then(|file| file.read_time.elapsed().ok());
-    if age.is_none_or(|age| age > MAX_REGISTRY_AGE)
-        && let Err(error) = update_file(client, files).await
-    {
-        tracing::warn!("cannot update the wallet's copy of the watcher registry: {error:#}");
-    }
+    age.is_none_or(|age| age > MAX_REGISTRY_AGE)
+        && (update_registry(client, files, REGISTRY_READ_TIMEOUT).await)
+            .inspect_err(|error| {
+                tracing::warn!("cannot update the wallet's copy of the watcher registry: {error:#}")
+            })
+            .is_ok()
 }
 
 fn load_file(files: &NetworkFiles) -> Option<RegistryFile> {
     files.load(ACCOUNT, FILE_NAME).ok().flatten()
 }
 
-async fn update_file(client: &Client, files: &NetworkFiles) -> anyhow::Result<()> {
-    let Some(snapshot) =
-        tokio::time::timeout(REGISTRY_READ_TIMEOUT, client.read_registry()).await??
-    else {
-        return Ok(());
-    };
-    let file = RegistryFile { read_time: SystemTime::now(), snapshot: encode(&snapshot) };
-    files.save(ACCOUNT, FILE_NAME, &file)
+pub async fn update_registry(
+    client: &Client,
+    files: &NetworkFiles,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let (read_time, read) = (SystemTime::now(), client.connect_and_read_registry());
+    let Some(snapshot) = tokio::time::timeout(timeout, read).await?? else { return Ok(()) };
+    files.save(ACCOUNT, FILE_NAME, &RegistryFile { read_time, snapshot: encode(&snapshot) })
 }

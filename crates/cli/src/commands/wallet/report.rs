@@ -3,7 +3,9 @@
 use anyhow::Context as _;
 use serde_json::{Value, json};
 use tovana_protocol::{Amount, PaymentIdentity};
-use tovana_wallet::{Kind, Method, Outcome, Payee, Proof, Quote, Report, Row, SqliteEngine, State};
+use tovana_wallet::{
+    AccountView, Kind, Method, Outcome, Payee, Plan, Proof, Quote, Report, Row, SqliteEngine, State,
+};
 
 use super::error::PaymentError;
 use super::files::RECEIPTS;
@@ -17,6 +19,13 @@ use super::session::Session;
 pub struct Context {
     pub is_file: bool,
     pub quote: Option<Quote>,
+    pub account: Option<AccountView>,
+}
+
+impl Context {
+    pub fn from_plan(plan: &Plan, is_file: bool) -> Self {
+        Self { is_file, quote: Some(plan.quote), account: Some(plan.get_account()) }
+    }
 }
 
 /// Prints what is paid, and fails unless all is.
@@ -106,7 +115,7 @@ async fn print_transfers(
 ) -> anyhow::Result<()> {
     let (row_count, paid_count) = (report.record.rows.len(), report.paid_count);
     let (mut value, mut text) = match row_count {
-        1 => describe_transfer(session, engine, report, context.quote).await?,
+        1 => describe_transfer(session, engine, report, context).await?,
         _ => (json!({}), String::new()),
     };
     let (name, skipped_count) = (&report.record.id, row_count - paid_count);
@@ -129,7 +138,7 @@ async fn describe_transfer(
     session: &Session,
     engine: &SqliteEngine,
     report: &mut Report,
-    quote: Option<Quote>,
+    Context { quote, account, .. }: Context,
 ) -> anyhow::Result<(Value, String)> {
     let (_, row, proof) = list_paid_rows(report).next().context("the transfer is not paid")?;
     let (terms, id) = (row.terms.clone(), proof.operation_id.context("the transfer has no id")?);
@@ -145,7 +154,8 @@ async fn describe_transfer(
     {
         (Some(quote), _) => Some(quote.fee),
         (None, Some(receipt)) => {
-            let read = engine.get_transport().read_fee(receipt);
+            let read =
+                engine.get_transport().read_fee(receipt, account.zip(quote.map(|it| it.fee)));
             session.timer.run_if(true, read).await.ok().flatten()
         }
         (None, None) => None,
@@ -211,7 +221,9 @@ fn print_transaction(session: &Session, report: &Report) -> anyhow::Result<()> {
     let (kind, text) = match terms.payee {
         Payee::Account(_) => (TransactionKind::Deposit, format!("Credited {amount}")),
         payee @ Payee::Base(_) => {
-            value["fee"] = json!(record.get_base_fee());
+            // A device that has not signed the payment does not know its fee.
+            let is_signed = matches!(record.method, Method::BasePayment { funding: Some(_), .. });
+            value["fee"] = json!(record.get_base_fee().filter(|_| is_signed));
             value["destination"] = payee.to_string().into();
             (
                 TransactionKind::BasePayment,

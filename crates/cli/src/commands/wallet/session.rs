@@ -1,5 +1,6 @@
 //! The options of one wallet command, resolved into files, keys and a client.
 
+use std::cell::Cell;
 use std::io::{self, IsTerminal as _};
 use std::path::PathBuf;
 use std::sync::OnceLock;
@@ -17,6 +18,7 @@ use super::files::{NetworkFiles, create_private_directory};
 use super::hints::Hints;
 use super::import::import_directory;
 use super::key_file::KeyFile;
+use super::new_watchers::store_new_watchers;
 use super::registry::{refresh_registry, restore_registry};
 use super::timer::Timer;
 use crate::files::{read_json, read_passphrase_file};
@@ -30,10 +32,15 @@ pub struct Session {
     options: Options,
     /// The command's one client, and the hints that it started with.
     client: OnceLock<(Client, Hints)>,
+    has_new_registry: Cell<bool>,
 }
 
 impl Session {
     pub(super) fn new(options: Options) -> anyhow::Result<Self> {
+        // A wrong path is an error even in a command that needs no passphrase.
+        if let Some(path) = &options.passphrase_file {
+            ensure!(path.exists(), "--passphrase-file is {}, which does not exist", path.display());
+        }
         let default_directory = || Some(std::env::home_dir()?.join(".tovana/wallet"));
         let directory = options.directory.clone().or_else(default_directory);
         Ok(Self {
@@ -42,6 +49,7 @@ impl Session {
             timer: Timer::new(options.timeout),
             options,
             client: OnceLock::new(),
+            has_new_registry: Cell::new(false),
         })
     }
 
@@ -89,19 +97,32 @@ impl Session {
     }
 
     /// Like [`Self::get_client`], but first finds a near operator if the wallet remembers none,
-    /// and reads the watcher registry if its copy is old.
+    /// and meanwhile reads the watcher registry if its copy is old.
     pub async fn connect(&self) -> anyhow::Result<Client> {
         let client = self.get_client()?;
-        if client.get_preferred_operator().is_none() && self.get_key_path().exists() {
-            client.select_near_operator().await;
+        if !self.get_key_path().exists() {
+            return Ok(client);
         }
-        if self.get_key_path().exists() {
-            refresh_registry(&client, &self.get_files(&client)).await;
-        }
+        let reach_operator = async {
+            if client.get_preferred_operator().is_none() {
+                return client.select_near_operator().await;
+            }
+            let client = client.clone();
+            tokio::spawn(async move { client.connect_preferred_operator().await });
+        };
+        let files = self.get_files(&client);
+        let ((), is_read) = tokio::join!(reach_operator, refresh_registry(&client, &files));
+        self.has_new_registry.update(|has_read| has_read || is_read);
         Ok(client)
     }
 
-    pub fn save_hints(&self) {
+    /// Stores what later commands need. It runs after the result is printed.
+    pub async fn save_caches(&self) {
+        if let Some((client, _)) = self.client.get().filter(|_| self.has_new_registry.get())
+            && let Err(error) = store_new_watchers(self, client).await
+        {
+            tracing::debug!("cannot store the new watchers: {error:#}");
+        }
         if let Some((client, hints)) = self.client.get().filter(|_| self.get_key_path().exists())
             && let Err(error) = hints.save_from(client, &self.get_files(client))
         {

@@ -9,7 +9,7 @@ use crate::call::{NONCE_LOCK, run_concurrently};
 use crate::identifier::is_generated_id;
 use crate::pipeline::{Batch, BatchEnd};
 use crate::withdrawal::keys::{build_action, get_lock, has_record};
-use crate::withdrawal::outcome::{is_file, is_locked_out};
+use crate::withdrawal::outcome::{is_cancelled, is_file, is_locked_out};
 use crate::{Attempt, Error, Event, Proof, Row, Signer, State, Store, Transport};
 
 impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
@@ -205,6 +205,7 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
         };
         let locks =
             self.call.refresh_rows(rows.iter_mut().map(|(_, row)| row).collect(), is_file).await?;
+        self.shared.lock().0.is_cancelling |= rows.iter().any(|(_, row)| is_cancelled(row, &locks));
         for (position, (index, read)) in rows.iter().enumerate() {
             // The ledger may show a final Payout before the other loop has seen it.
             if let State::Paid(Proof { nonce: Some(nonce), txid: Some(txid), .. }) = read.state {
