@@ -3,8 +3,8 @@
 
 use tovana_client::api::ErrorCode;
 use tovana_client::{IdempotencyKey, PendingDeposit, StatementFilter};
-use tovana_protocol::base::Txid;
 use tovana_protocol::DepositPurpose;
+use tovana_protocol::base::Txid;
 
 use crate::base_payment::build_paid;
 use crate::call::{COIN_LOCK, Call};

@@ -304,7 +304,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
 /// Whether several rows share one lock, so that another version of them may have taken it.
 pub(super) fn is_file(record: &Record) -> bool {
-    matches!(record.rows.as_slice(), [first, second, ..] if get_lock(first) == get_lock(second))
+    // A row that has executed in another version has the owner of that version.
+    let get_key = |row| get_lock(row).map(|(key, _)| key);
+    matches!(record.rows.as_slice(), [first, second, ..] if get_key(first) == get_key(second))
 }
 
 /// Whether `row` is due, and its lock has a marker, which no node has proved.

@@ -102,6 +102,26 @@ fn repeat_of_a_cancelled_exit_has_failed_on_every_device() {
 }
 
 #[test]
+fn row_that_another_version_of_a_file_can_pay_has_not_failed() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        let request = build_request(Kind::Withdrawal, Some("may"), 3);
+        fixture.interrupt(build_request(Kind::Withdrawal, Some("may"), 4)).await;
+        let other = Fixture { world: fixture.world.clone(), store: MemoryStore::default() };
+        other.interrupt(request.clone()).await;
+        fixture.log_first_action();
+        sleep(BLOCK_INTERVAL * 10).await;
+        let engine = fixture.start_engine(&other.store);
+        for _ in 0..2 {
+            drop(other.resume(&other.store, "may").await);
+            let outcome = engine.lookup("may").await.unwrap().outcome;
+            assert!(matches!(outcome, Outcome::Open(_)), "{outcome:?}");
+        }
+        fixture.world.lock().replay_all_actions();
+        assert!(request.rows.iter().all(|terms| fixture.count_executions(terms) == 1));
+    });
+}
+
+#[test]
 fn cancellation_during_forced_progress_stays_open_until_the_ledger_decides() {
     for is_posted in [false, true] {
         Fixture::run(Era::NEWEST, async |fixture| {
