@@ -151,16 +151,27 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
     /// Forgets the signed transaction of `record` unless it conflicts with every other under its key.
     pub(crate) async fn check_signed_transaction(&self, record: &mut Record) -> Result<(), Error> {
-        let (Some(_), Some(key)) = (self.restore_funding(record).await?, record.get_base_key())
+        let (Some(key_use), Some(key)) =
+            (self.restore_funding(record).await?, record.get_base_key())
         else {
             return Ok(());
         };
-        let coins = match record.is_cancelling {
-            true => self.read_base_key(key, Some(record)).await?.into_coins(),
-            false => self.list_funded_coins(record, key).await?,
-        };
         let inputs = record.list_reserved_coins();
-        if !coins.is_some_and(|coins| coins.iter().all(|coin| inputs.contains(&coin.outpoint))) {
+        let is_exclusive = match key_use {
+            // It may be an earlier version of this transaction, with a lower fee.
+            KeyUse::Spent { txid, .. } | KeyUse::Cancelled { txid } => {
+                let spender = self.get_coin_client()?.read_transaction(txid).await?;
+                spender.input.iter().any(|input| inputs.contains(&input.previous_output))
+            }
+            KeyUse::Funded(coins) => {
+                let coins = match record.is_cancelling {
+                    true => Some(coins),
+                    false => self.list_funded_coins(record, key).await?,
+                };
+                coins.is_some_and(|coins| coins.iter().all(|coin| inputs.contains(&coin.outpoint)))
+            }
+        };
+        if !is_exclusive {
             record.forget_transaction();
         }
         Ok(())

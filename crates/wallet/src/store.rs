@@ -11,7 +11,8 @@ use crate::{Record, StoreError};
 pub(crate) const SPARES_VALUE: &str = "spare_connectors";
 
 /// No payment's safety depends on a store being the newest or the only one. Each write is atomic,
-/// and durable when it returns.
+/// and durable when it returns. Only a record whose rows are all paid need not be, because the
+/// ledgers show that again.
 pub trait Store {
     /// Dropping it, or the death of its holder, releases the lock.
     type Lock: Send + Sync + 'static;

@@ -29,7 +29,9 @@ async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow
     let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(1_000_000)).to_bitcoin();
     devnet.base_admin.request_coins(vec![coin; 2]).await?;
     let start_device = || {
-        let transport = ClientTransport::new(Wallet::new(client.clone(), keys.clone()));
+        // A paused call may hold a lock of its client.
+        let client = Client::new(devnet.network.clone()).unwrap().with_timeout(TIMEOUT);
+        let transport = ClientTransport::new(Wallet::new(client, keys.clone()));
         Engine::new(MemoryStore::default(), transport, keys.clone())
     };
     let build_request = |key: &str| {

@@ -18,7 +18,8 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 const CACHED_STATEMENT_COUNT: usize = 64;
 
 type Write = Box<dyn FnOnce(&Connection) -> Result<(), StoreError> + Send>;
-type QueuedWrite = (Write, oneshot::Sender<Result<(), StoreError>>);
+/// The `bool` is whether it needs a sync.
+type QueuedWrite = ((Write, bool), oneshot::Sender<Result<(), StoreError>>);
 
 /// Clones share their connections. Its calls need a Tokio runtime.
 #[derive(Clone)]
@@ -47,7 +48,7 @@ impl Database {
         Ok(Self(connections.map_err(add_path)?.into()))
     }
 
-    /// Runs `read` on a blocking thread. It sees only durable writes.
+    /// Runs `read` on a blocking thread. It sees only committed writes.
     pub async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Connection) -> Result<T, StoreError> + Send + 'static,
@@ -62,6 +63,15 @@ impl Database {
         &self,
         write: impl FnOnce(&Connection) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
+        self.queue_write(true, write).await
+    }
+
+    /// Unless `needs_sync`, a power loss can undo the write until the next sync or checkpoint.
+    pub(super) async fn queue_write<T: Send + 'static>(
+        &self,
+        needs_sync: bool,
+        write: impl FnOnce(&Connection) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
         let ((value_sender, value), (commit_sender, commit)) =
             (oneshot::channel(), oneshot::channel());
         let write = move |connection: &Connection| {
@@ -70,7 +80,7 @@ impl Database {
         };
         let is_first = {
             let mut queue = self.0.queue.lock();
-            queue.push((Box::new(write), commit_sender));
+            queue.push(((Box::new(write), needs_sync), commit_sender));
             queue.len() == 1
         };
         if is_first {
@@ -150,8 +160,14 @@ impl Connections {
         let (writes, senders): (Vec<_>, Vec<_>) =
             std::mem::take(&mut *self.queue.lock()).into_iter().unzip();
         let commit = || {
+            let needs_sync = writes.iter().any(|(_, needs_sync)| *needs_sync);
+            writer.pragma_update(
+                None,
+                "synchronous",
+                if needs_sync { "FULL" } else { "NORMAL" },
+            )?;
             let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            writes.into_iter().try_for_each(|write| write(&transaction))?;
+            writes.into_iter().try_for_each(|(write, _)| write(&transaction))?;
             Ok(transaction.commit()?)
         };
         let result: Result<(), StoreError> = commit();

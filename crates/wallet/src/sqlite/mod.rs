@@ -13,7 +13,7 @@ use tovana_protocol::Digest;
 pub use self::database::Database;
 use self::locks::FileLock;
 use crate::store::{SPARES_VALUE, get_stage};
-use crate::{ClientTransport, Engine, Record, Store, StoreError};
+use crate::{ClientTransport, Engine, Record, State, Store, StoreError};
 
 const DATABASE_FILE_NAME: &str = "wallet.sqlite3";
 const FORMAT_VERSION: u32 = 1;
@@ -101,7 +101,12 @@ impl Store for SqliteStore {
                 next_nonce = excluded.next_nonce
             WHERE stage <= excluded.stage AND record != excluded.record"
         );
-        self.0.write(move |it| Ok(it.prepare_cached(&statement)?.execute(values).map(drop)?)).await
+        let is_paid = record.rows.iter().all(|row| matches!(row.state, State::Paid(_)));
+        self.0
+            .queue_write(!is_paid, move |it| {
+                Ok(it.prepare_cached(&statement)?.execute(values).map(drop)?)
+            })
+            .await
     }
 
     async fn list_unfinished(&self) -> Result<Vec<Record>, StoreError> {
