@@ -301,7 +301,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             Method::BasePayment { funding: Some(it), .. } => it.transaction.input[0].sequence,
             _ => Sequence::MAX,
         };
-        let min_fee = record.get_base_fee().unwrap_or_default().saturating_add(Amount(1));
+        // A package's rate is the mean fee, rounded down, of a transaction and its unconfirmed ancestors.
+        let increase = Amount(1 + record.list_ancestors().len() as u64);
+        let min_fee = record.get_base_fee().unwrap_or_default().saturating_add(increase);
         let rate = self.get_coin_client()?.quote_base_fee().await?;
         let fee = rate.min(record.rows[0].terms.amount).max(min_fee);
         let inputs = record.list_reserved_coins();

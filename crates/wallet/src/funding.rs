@@ -127,19 +127,15 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     /// Broadcasts the ancestors of the signed transaction of `record`, if the base ledger lacks it.
     /// Other devices may have used its key meanwhile, so this then returns what that key shows.
     pub(crate) async fn restore_funding(&self, record: &Record) -> Result<Option<KeyUse>, Error> {
-        let (ancestors, txid) = match (&record.method, record.get_txid()) {
-            (Method::Deposit { certified: Some(it), .. }, Some(txid)) => (&it.ancestors, txid),
-            (Method::BasePayment { key: Some(_), funding: Some(it), .. }, Some(txid)) => {
-                (&it.ancestors, txid)
-            }
-            _ => return Ok(None),
-        };
+        // A member's base payment has no key, and no coin wallet.
+        let is_restored = !matches!(record.method, Method::BasePayment { key: None, .. });
+        let Some(txid) = record.get_txid().filter(|_| is_restored) else { return Ok(None) };
         let client = self.get_coin_client()?;
         let stored = client.get_base_client().get_transaction(txid.to_bitcoin()).await;
         if stored.map_err(ClientError::from)?.is_some() {
             return Ok(None);
         }
-        for ancestor in ancestors.iter().rev() {
+        for ancestor in record.list_ancestors().iter().rev() {
             // A confirmed ancestor is refused too. The transaction's tracker reports a conflict.
             client.broadcast_transaction(ancestor).await.ok();
         }

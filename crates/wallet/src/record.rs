@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fmt;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use serde::{Deserialize, Serialize};
 use tovana_client::api::ErrorCode;
 use tovana_client::{IdempotencyKey, PendingDeposit};
@@ -253,6 +253,15 @@ impl Record {
         match self.method {
             Method::Deposit { key, .. } | Method::BasePayment { key, .. } => key,
             _ => None,
+        }
+    }
+
+    /// Lists the ancestors of the signed base transaction that were not final, children first.
+    pub(crate) fn list_ancestors(&self) -> &[Transaction] {
+        match &self.method {
+            Method::Deposit { certified: Some(deposit), .. } => &deposit.ancestors,
+            Method::BasePayment { funding: Some(funding), .. } => &funding.ancestors,
+            _ => &[],
         }
     }
 
