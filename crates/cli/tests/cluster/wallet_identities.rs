@@ -64,9 +64,9 @@ async fn network_record_decides_whether_a_payment_or_payroll_is_a_repeat() {
     let pay = |file, name| ["send", file, name, "--reference-column=pay slip"];
     assert_eq!(first.run_wallet(&pay(&original, "--name=may")).await["paid_count"], 2);
     second.expect_error(&pay(&corrected, "--name=may"), "idempotency_key_reused").await;
-    first.expect_error(&pay(&extended, "--name=may"), "idempotency_key_reused").await;
-    // The ledger records only the paid rows, so another device pays just the added one.
-    assert_eq!(second.run_wallet(&pay(&extended, "--name=may")).await["paid_count"], 1);
+    for device in [&first, &second] {
+        device.expect_error(&pay(&extended, "--name=may"), "idempotency_key_reused").await;
+    }
     assert_eq!(second.run_wallet(&pay(&original, "--name=june")).await["paid_count"], 2);
 
     // Two devices pay one payroll at once, in opposite orders.
@@ -79,7 +79,7 @@ async fn network_record_decides_whether_a_payment_or_payroll_is_a_repeat() {
     let [rows, reversed] = [&results.0, &results.1].map(|it| it["rows"].as_array().unwrap());
     assert!(rows.iter().eq(reversed.iter().rev()));
 
-    let (amounts, fees) = (500 + 2 * 15 + 9 + 5_050, 106 * 10 + (3 + 4) * 100);
+    let (amounts, fees) = (500 + 2 * 15 + 5_050, 105 * 10 + (3 + 4) * 100);
     first.wait_for_balance("balance", devnet.config.starting_balance.0 - amounts - fees).await;
     let path = first.directory.join("statement.csv");
     first

@@ -50,10 +50,8 @@ async fn check_lookup_on_other_device(case: Case<'_>) {
         let lookup = ["lookup", id.as_str()];
         let (stored, found) =
             tokio::join!(case.first.run_wallet(&lookup), case.second.run_wallet(&lookup));
-        // Without the file, nothing shows whether a payroll has further rows.
-        let state = json!(if id == "may" { "open" } else { "paid" });
         assert_eq!(stored["state"], "paid");
-        assert_eq!((&found["state"], &found["rows"]), (&state, &stored["rows"]));
+        assert_eq!((&found["state"], &found["rows"]), (&stored["state"], &stored["rows"]));
     }
 }
 
