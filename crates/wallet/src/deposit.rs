@@ -2,7 +2,7 @@
 //! record could otherwise each make one.
 
 use tovana_client::api::ErrorCode;
-use tovana_client::{IdempotencyKey, PendingDeposit, StatementFilter};
+use tovana_client::{Coin, IdempotencyKey, PendingDeposit, StatementFilter};
 use tovana_protocol::DepositPurpose;
 use tovana_protocol::base::Txid;
 
@@ -108,8 +108,22 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             wallet.get_client().broadcast_transaction(&merge).await?;
         }
         (self.on_event)(Event::Certifying);
-        let coins = funder.list_free_coins(&reserved).await?;
-        Ok(funder.certify_deposit(amount, fee, DepositPurpose::Balance, &coins).await?)
+        let (mut coins, start) =
+            (funder.list_free_coins(&reserved).await?, self.transport.get_time());
+        loop {
+            let error =
+                match funder.certify_deposit(amount, fee, DepositPurpose::Balance, &coins).await {
+                    Err(error) if error.get_code() == Some(ErrorCode::InvalidDeposit) => error,
+                    result => return Ok(result?),
+                };
+            // The fee bump of an earlier deposit may have spent that deposit's change.
+            let current = funder.list_free_coins(&reserved).await?;
+            if has_all_coins(&current, &coins) {
+                return Err(error.into());
+            }
+            self.wait_for_retry(start, &error.to_string()).await?;
+            coins = current;
+        }
     }
 
     /// Returns `None` if `key` has a deposit or a cancellation already.
@@ -129,11 +143,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 };
             // Another device may have spent the coins, or the base ledger dropped them.
             match self.list_funded_coins(record, key).await? {
-                Some(current)
-                    if coins
-                        .iter()
-                        .all(|old| current.iter().any(|it| it.outpoint == old.outpoint)) =>
-                {
+                Some(current) if has_all_coins(&current, &coins) => {
                     return Err(error.into());
                 }
                 Some(_) => self.wait_for_retry(start, &error.to_string()).await?,
@@ -163,4 +173,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
         Ok(())
     }
+}
+
+fn has_all_coins(current: &[Coin], earlier: &[Coin]) -> bool {
+    earlier.iter().all(|coin| current.iter().any(|it| it.outpoint == coin.outpoint))
 }
