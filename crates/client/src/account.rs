@@ -82,6 +82,16 @@ impl Client {
         Ok(self.read_key_record(sender, key).await?.0)
     }
 
+    /// Whether one node says that `sender` has never used `key`. It costs far less than a proof, and
+    /// suits a caller that then submits a payment, which the ledger refuses if the answer is false.
+    pub async fn is_key_reported_unused(&self, sender: Address, key: IdempotencyKey) -> bool {
+        let parameters: PathParameters = &[&sender, &key.0];
+        let ask = |node: NodeClient| async move {
+            node.call(&route::GET_PAYMENT_RECORD, parameters, &()).await
+        };
+        matches!(Poll::for_proof(self).run(self, ask, |_, _| true).await, Ok(None))
+    }
+
     /// Like [`Self::read_payment_record`], and also returns whether the answer has a proof.
     pub async fn read_key_record(
         &self,

@@ -45,7 +45,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 return Err(Error::KeyReused { id: record.id.clone() });
             }
             if record.is_cancelling {
-                return self.cancel_chain(record).await;
+                return Box::pin(self.cancel_chain(record)).await;
             }
             let (is_payroll, open_count) = (
                 record.rows.len() > 1,
@@ -176,7 +176,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         else {
             return self.apply_legacy_cancellation(record).await;
         };
-        let (links, start) = self.read_links(key_record, chain.end).await?;
+        let (links, start) = Box::pin(self.read_links(key_record, chain.end)).await?;
         if Some(start) != chain.end {
             // The rows reflect no part of this chain, so all of it is applied.
             let foreign_nonce = (start != Digest::ZERO).then_some(key_record.nonce);

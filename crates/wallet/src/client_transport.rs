@@ -222,6 +222,10 @@ impl Transport for ClientTransport {
         Ok(KeyRead { record, is_proved })
     }
 
+    async fn is_key_reported_unused(&self, key: IdempotencyKey) -> bool {
+        self.get_client().is_key_reported_unused(self.address, key).await
+    }
+
     async fn read_nonce(&self, nonce: u64) -> Result<Option<ExecutedAction>, ClientError> {
         if let Some(executed) = self.find_logged(nonce).await? {
             return Ok(Some(executed));

@@ -91,12 +91,14 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         let is_stored = call.progress.lock().is_stored;
         let result = async {
             match (&record.method, origin) {
-                (_, Origin::Network) => call.pay_withdrawals(&mut record, false, false).await,
+                (_, Origin::Network) => {
+                    Box::pin(call.pay_withdrawals(&mut record, false, false)).await
+                }
                 (Method::Salted { .. }, Origin::NewTransfer) if !is_stored => {
-                    call.start_salted(&mut record, account, &mut locks).await
+                    Box::pin(call.start_salted(&mut record, account, &mut locks)).await
                 }
                 _ if is_refreshed => call.pay_record(&mut record, account.0.nonce, true).await,
-                _ => call.resume_record(&mut record, true).await,
+                _ => Box::pin(call.resume_record(&mut record, true)).await,
             }
         };
         let result = result.await;
@@ -216,30 +218,31 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
 }
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
-    /// Pays a record whose states and balance have just been checked.
+    /// Pays a record whose states and balance have just been checked. The other methods' futures
+    /// are boxed, because thousands of chained transfers may each hold and move this one.
     async fn pay_record(&self, record: &mut Record, nonce: u64, renews: bool) -> Result<(), Error> {
         if record.is_cancelling {
-            self.cancel_record(record).await?;
+            Box::pin(self.cancel_record(record)).await?;
         }
         match record.method {
             _ if record.is_finished() => self.save_record(record).await,
             Method::Salted { .. } => {
                 self.save_record(record).await?;
-                self.resume_salted(record).await
+                Box::pin(self.resume_salted(record)).await
             }
             Method::Chained { .. } => {
                 self.save_record(record).await?;
                 self.pay_chain(record, nonce).await
             }
-            Method::LegacyTransfers { .. } => self.pay_legacy(record).await,
+            Method::LegacyTransfers { .. } => Box::pin(self.pay_legacy(record)).await,
             Method::Withdrawal { .. } => {
                 let was_cancelling = record.is_cancelling;
-                let result = self.pay_withdrawals(record, renews, true).await;
+                let result = Box::pin(self.pay_withdrawals(record, renews, true)).await;
                 if record.is_cancelling == was_cancelling {
                     return result;
                 }
                 // The run has found another device's cancellation.
-                self.cancel_withdrawals(record).await?;
+                Box::pin(self.cancel_withdrawals(record)).await?;
                 Box::pin(self.pay_withdrawals(record, false, true)).await
             }
             Method::Deposit { .. } => Box::pin(self.pay_deposit(record)).await,

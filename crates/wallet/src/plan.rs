@@ -152,12 +152,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             }
         }
         if request.is_whole_balance {
-            request.rows[0].amount = self.find_whole_amount(&mut request, stored.as_ref()).await?;
+            request.rows[0].amount =
+                Box::pin(self.find_whole_amount(&mut request, stored.as_ref())).await?;
         }
         let (mut record, mut origin) = self.build_record(&request, stored.as_ref())?;
         if let Some(stored) = stored {
             let stored = stored.match_rows(&record)?;
-            self.check_ledger_has_key(&stored).await?;
+            Box::pin(self.check_ledger_has_key(&stored)).await?;
             (record, origin) =
                 (stored.clone().apply_request(&record), Origin::Store(stored.into()));
         } else if request.key.is_none() && !request.allows_equal {
@@ -175,11 +176,16 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                     join(self.transport.read_account(false), self.count_new_payee(&record)).await;
                 self.quote_transfers(&record, account?, new_count).await?
             }
-            (Kind::Transfer, _) => self.check_transfers(&mut record).await?,
+            (Kind::Transfer, Origin::Request)
+                if let Some(checked) = self.check_pipelined(&record).await =>
+            {
+                checked
+            }
+            (Kind::Transfer, _) => Box::pin(self.check_transfers(&mut record)).await?,
             (Kind::Withdrawal | Kind::Exit, _) => {
                 let is_new = request.key.is_none()
                     || !self.has_identities() && !matches!(origin, Origin::Store(_));
-                self.check_withdrawals(&mut record, request.fee, is_new).await?
+                Box::pin(self.check_withdrawals(&mut record, request.fee, is_new)).await?
             }
             (Kind::Deposit | Kind::BasePayment, _) if record.get_txid().is_some() => {
                 let signed_fee = record.get_base_fee().unwrap_or_default();
@@ -378,6 +384,19 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             return Ok(());
         };
         Err(Error::UncertainBalance(message))
+    }
+
+    /// Checks a new single transfer of a busy engine with one small request. Returns `None` if its
+    /// key may be used, or the balance may not cover it.
+    async fn check_pipelined(&self, record: &Record) -> Option<(Quote, AccountView)> {
+        let Method::Chained { key, .. } = record.method else { return None };
+        if self.is_quoted || record.rows.len() > 1 || !self.engine.pipeline.is_busy() {
+            return None;
+        }
+        let (account, is_unused) =
+            join(self.estimate_account(), self.transport.is_key_reported_unused(key)).await;
+        let quote = Quote { new_account_count: 1, ..Quote::new(record, self.compute_fee(1, 2)) };
+        Some((quote, account.ok().filter(|account| is_unused && account.balance >= quote.total)?))
     }
 
     /// Refreshes `record`, and checks that the balance covers its open transfers.

@@ -115,6 +115,11 @@ pub trait Transport: Clone {
 
     async fn read_key(&self, key: IdempotencyKey) -> Result<KeyRead, ClientError>;
 
+    /// A cheaper read, whose answer may be false.
+    async fn is_key_reported_unused(&self, key: IdempotencyKey) -> bool {
+        self.read_key(key).await.is_ok_and(|read| read.record.is_none())
+    }
+
     /// Returns the action that has used `nonce`, or `None` if that was an exit or a skipped action.
     /// Fails if the nonce is unused, or while another action may yet share it.
     async fn read_nonce(&self, nonce: u64) -> Result<Option<ExecutedAction>, ClientError>;

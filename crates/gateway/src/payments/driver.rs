@@ -167,7 +167,7 @@ impl Gateway {
         };
         let result = match &order {
             Some(order) if !last.is_cancelling => self.pay_order(&last, order, plan).await,
-            order => self.cancel_order(&last, order.as_ref()).await,
+            order => Box::pin(self.cancel_order(&last, order.as_ref())).await,
         };
         let payment = match result {
             Ok(payment) => payment,
@@ -199,11 +199,11 @@ impl Gateway {
     ) -> std::result::Result<Payment, EngineError> {
         let plan = match plan {
             Some(plan) => plan,
-            None => order.prepare(&self.engine, self.get_address(), &last.id).await?,
+            None => Box::pin(order.prepare(&self.engine, self.get_address(), &last.id)).await?,
         };
         let report = self.engine.execute(plan, &|_| {}).await?;
         Ok(order.apply_terms(match order {
-            Order::Link(_) => self.advance_link(report, last.is_cancelling).await?,
+            Order::Link(_) => Box::pin(self.advance_link(report, last.is_cancelling)).await?,
             _ => Payment::from_report(last.kind, report),
         }))
     }

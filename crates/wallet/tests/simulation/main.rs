@@ -7,6 +7,7 @@ mod cases;
 mod devices;
 mod fixture;
 mod links;
+mod pipeline;
 mod process;
 mod schedule;
 mod users;

@@ -1,0 +1,85 @@
+//! Many single payments of one engine at once.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep};
+use tovana_protocol::Era;
+use tovana_wallet::{Kind, MemoryStore, Outcome, Request};
+
+use crate::fixture::{BALANCE, Fixture, assert_paid};
+use crate::process::TestEngine;
+use crate::users::build_terms;
+
+const PAYMENT_COUNT: u32 = 100;
+
+fn build_payout(index: u32, amount: u64) -> Request {
+    let rows = vec![build_terms(Kind::Transfer, index, amount)];
+    Request { key: Some(index.to_string()), ..Request::new(Kind::Transfer, rows) }
+}
+
+fn count_signatures(fixture: &Fixture) -> u32 {
+    fixture.world.lock().seen_actions.len() as u32
+}
+
+#[test]
+fn payment_that_others_in_flight_leave_unfunded_takes_no_nonce() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        let engine = fixture.start_engine(&fixture.store);
+        // Each large payment fits the balance by itself.
+        let get_amount = |index| if index % 10 == 0 { BALANCE * 6 / 10 } else { 5 };
+        let pay = |index| engine.pay(build_payout(index, get_amount(index)), &|_| {});
+        let reports = join_all((0..PAYMENT_COUNT).map(pay)).await;
+        let paid_count: usize = reports.iter().flatten().map(|report| report.paid_count).sum();
+        assert_eq!((paid_count, count_signatures(fixture)), (91, 91));
+    });
+}
+
+#[test]
+fn refusal_by_the_ledger_makes_only_one_other_payment_sign_again() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        let engine = fixture.start_engine(&fixture.store);
+        let mut plans = vec![engine.prepare(build_payout(0, 5)).await.unwrap()];
+        assert_paid(&fixture.pay_elsewhere(build_payout(0, 5)).await.unwrap(), 1);
+        for index in 1..=PAYMENT_COUNT {
+            plans.push(engine.prepare(build_payout(index, 5)).await.unwrap());
+        }
+        let reports = join_all(plans.into_iter().map(|plan| engine.execute(plan, &|_| {}))).await;
+        assert!(reports.into_iter().all(|it| matches!(it.unwrap().outcome, Outcome::Paid)));
+        // The others are the first payment on both devices, and the one that fills its nonce.
+        assert_eq!(count_signatures(fixture), PAYMENT_COUNT + 3);
+    });
+}
+
+#[test]
+fn two_engines_with_faults_pay_each_of_the_same_keys_once() {
+    async fn pay_all(engine: &TestEngine) {
+        let pay = async |index: u32| {
+            sleep(Duration::from_millis(7) * index).await;
+            let is_paid = async || {
+                let report = engine.pay(build_payout(index, 5), &|_| {}).await;
+                report.is_ok_and(|report| matches!(report.outcome, Outcome::Paid))
+            };
+            while !is_paid().await {}
+        };
+        join_all((0..PAYMENT_COUNT).map(pay)).await;
+    }
+    for fault_rate in [0.0, 0.02, 0.2] {
+        Fixture::run(Era::NEWEST, async |fixture| {
+            fixture.world.lock().fault_rate = fault_rate;
+            let (start, stores) =
+                (Instant::now(), [MemoryStore::default(), MemoryStore::default()]);
+            let [first, second] = stores.each_ref().map(|store| fixture.start_engine(store));
+            join(pay_all(&first), pay_all(&second)).await;
+            eprintln!(
+                "{fault_rate}: {:?}, {} signatures",
+                start.elapsed(),
+                count_signatures(fixture)
+            );
+            fixture.world.lock().replay_all_actions();
+            for index in 0..PAYMENT_COUNT {
+                assert_eq!(fixture.count_executions(&build_payout(index, 5).rows[0]), 1);
+            }
+        });
+    }
+}
