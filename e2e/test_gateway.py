@@ -241,6 +241,9 @@ def test_each_route_matches_its_schema_and_each_entry_its_identifier(
         "withdrawal.paid",
     ]
     assert gateway.call("POST", "/v1/events/replay", {"cursor": 0})["code"] == "invalid_operation"
+    exchange = {"signer_index": 1, "is_cancellation": False, "commitment": "00"}
+    assert gateway.call("POST", "/v1/approvals/single", exchange)["code"] == "invalid_operation"
+    assert gateway.call("GET", "/v1/approvals/single")["code"] == "invalid_operation"
     metrics = gateway.open_url("GET", "/metrics", token=READING_TOKEN).read().decode()
     assert 'tovana_gateway_payments_total{kind="batch",state="paid"} 1\n' in metrics
     operations = [it for item in gateway.document["paths"].values() for it in item.values()]

@@ -42,6 +42,9 @@ enum Command {
     Wallet(commands::wallet::Arguments),
     /// Serve a wallet over HTTP, for a company's payouts and collections.
     Gateway(commands::gateway::Arguments),
+    /// Create a joint account, or approve its payments together with other signers.
+    #[command(subcommand)]
+    Joint(commands::joint::Command),
     /// Borrow a spare dispute channel with any funded key, and defeat a false claim.
     Challenge(commands::challenge::Arguments),
     /// Set up a real deployment, in which each party generates its own keys.
@@ -85,6 +88,7 @@ impl Command {
             Self::Devnet(arguments) => commands::devnet::run(arguments).await,
             Self::Wallet(arguments) => commands::wallet::run(arguments).await,
             Self::Gateway(arguments) => commands::gateway::run(arguments).await,
+            Self::Joint(command) => commands::joint::run(command).await,
             Self::Challenge(arguments) => commands::challenge::run(arguments, process).await,
             Self::Genesis(command) => commands::genesis::run(command),
             Self::Key(arguments) => commands::key::run(&arguments),

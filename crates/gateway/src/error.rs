@@ -29,6 +29,8 @@ pub enum Code {
     LimitExceeded,
     /// The payment was cancelled.
     Cancelled,
+    /// Too few signers of the joint account approve the payment.
+    ApprovalRequired,
     /// A code of the nodes' API.
     #[serde(untagged)]
     Api(ErrorCode),
@@ -37,6 +39,10 @@ pub enum Code {
 impl Error {
     pub fn new(code: impl Into<Code>, message: impl ToString) -> Self {
         Self { code: code.into(), message: message.to_string() }
+    }
+
+    pub fn needs_approval(&self) -> bool {
+        self.code == Code::ApprovalRequired
     }
 
     pub fn from_malformed(message: impl ToString) -> Self {
@@ -54,6 +60,7 @@ impl From<EngineError> for Error {
     fn from(error: EngineError) -> Self {
         use ClientError::{Destination, InvalidLength, KeySpelling, Recipient, UnknownAction};
         let code = match &error {
+            EngineError::Unapproved(_) => return Self::new(Code::ApprovalRequired, error),
             EngineError::Store(_) | EngineError::Client(UnknownAction { .. }) => {
                 ErrorCode::Unavailable
             }
@@ -94,7 +101,7 @@ impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let status = match self.code {
             Code::Unauthorized => StatusCode::UNAUTHORIZED,
-            Code::Forbidden | Code::LimitExceeded => StatusCode::FORBIDDEN,
+            Code::Forbidden | Code::LimitExceeded | Code::ApprovalRequired => StatusCode::FORBIDDEN,
             Code::Cancelled => StatusCode::CONFLICT,
             Code::Api(code) => StatusCode::from_u16(code.get_http_status()).unwrap_or_default(),
         };

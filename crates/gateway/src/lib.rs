@@ -9,6 +9,7 @@ mod error;
 mod events;
 mod http;
 mod incoming;
+mod joint;
 mod monitor;
 mod payments;
 mod reconciliation;
@@ -24,25 +25,33 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tovana_client::{Client, Wallet};
 use tovana_http_server::{ServerLimits, serve_router, serve_tls_router};
+use tovana_joint::JointAccount;
 use tovana_protocol::Address;
 pub use tovana_tls::server::PublicCertificate;
-use tovana_wallet::{SqliteEngine, Transport as _};
+use tovana_wallet::{ClientTransport, SqliteEngine, SqliteStore, Transport as _};
 
+use self::joint::{AccountSigner, Coordinator};
+pub use self::joint::{Approval, Approver};
 use self::monitor::Monitor;
 use self::payments::Drivers;
 use self::store::Store;
-pub use self::tokens::Tokens;
+pub use self::tokens::{Tokens, read_first_token};
 pub use self::webhook::Webhook;
+
+type Engine = tovana_wallet::Engine<SqliteStore, ClientTransport, AccountSigner>;
 
 pub struct Config {
     /// Holds the gateway's database.
     pub directory: PathBuf,
     pub tokens: Tokens,
     pub webhook: Option<Webhook>,
+    /// The account to serve in place of the wallet's own.
+    pub joint_account: Option<JointAccount>,
 }
 
 pub struct Gateway {
-    engine: SqliteEngine,
+    engine: Engine,
+    coordinator: Option<Arc<Coordinator>>,
     store: Store,
     tokens: Tokens,
     webhook: Option<Webhook>,
@@ -52,14 +61,28 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn open(engine: SqliteEngine, config: Config) -> anyhow::Result<Arc<Self>> {
-        let Config { directory, tokens, webhook } = config;
+        let Config { mut directory, tokens, webhook, joint_account } = config;
         ensure!(
             engine.get_transport().get_client().has_payment_identities(),
             "the gateway needs the idempotency keys of era 2, and this network follows the rules of \
              era 1; its members can run `tovana upgrade`"
         );
+        let (mut wallet_store, mut transport) =
+            (engine.get_store().clone(), engine.get_transport().clone());
+        if let Some(address) = joint_account.as_ref().map(JointAccount::get_address) {
+            directory.push(format!("joint-{address}"));
+            (wallet_store, transport) =
+                (SqliteStore::open(&directory)?, transport.with_account(address));
+        }
+        let keys = get_wallet(&transport).get_keys().clone();
+        let coordinator = joint_account.map(|account| Arc::new(Coordinator::new(account)));
+        let engine = Engine::new(
+            wallet_store,
+            transport,
+            AccountSigner { keys, coordinator: coordinator.clone() },
+        );
         let (store, drivers, monitor) = (Store::open(&directory)?, Drivers::new(), Monitor::new());
-        Ok(Arc::new(Self { engine, store, tokens, webhook, drivers, monitor }))
+        Ok(Arc::new(Self { engine, coordinator, store, tokens, webhook, drivers, monitor }))
     }
 
     /// Runs until a task panics. Dropping the future closes every connection.
@@ -85,7 +108,7 @@ impl Gateway {
     }
 
     fn get_wallet(&self) -> &Wallet {
-        self.engine.get_transport().get_coin_wallet().expect("a client's transport has a wallet")
+        get_wallet(self.engine.get_transport())
     }
 
     fn get_client(&self) -> &Client {
@@ -93,6 +116,10 @@ impl Gateway {
     }
 
     fn get_address(&self) -> Address {
-        self.get_wallet().get_address()
+        self.engine.get_address()
     }
+}
+
+fn get_wallet(transport: &ClientTransport) -> &Wallet {
+    transport.get_coin_wallet().expect("a client's transport has a wallet")
 }

@@ -47,6 +47,16 @@ impl Tokens {
     }
 }
 
+/// For a client of the gateway.
+pub fn read_first_token(path: &Path) -> anyhow::Result<String> {
+    let read_file = || {
+        let text = std::fs::read_to_string(path)?;
+        let token = list_lines(&text).next().and_then(|(line, _)| line.split_whitespace().next());
+        token.map(str::to_owned).context("it has no token")
+    };
+    read_file().with_context(|| format!("cannot read the token file {}", path.display()))
+}
+
 /// Lists the trimmed lines of a file of secrets that are neither blank nor comments, with their numbers.
 pub(crate) fn list_lines(text: &str) -> impl Iterator<Item = (&str, usize)> {
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);

@@ -53,13 +53,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             );
             let rows = record.rows.iter_mut().filter(|row| row.state.is_open());
             let mut rows: Vec<_> = rows.take(batch_length).collect();
-            let (mut previous, mut actions) = (chain.end.unwrap_or(Digest::ZERO), Vec::new());
-            for row in &rows {
-                let action =
-                    build_transfer(&row.terms, Some(PaymentIdentity::Key { key: key.0, previous }));
-                previous = read_link(&action).map_or(previous, |(_, digest)| digest);
-                actions.push(action);
-            }
+            let terms = rows.iter().map(|row| &row.terms);
+            let actions = build_chain(*key, chain.end.unwrap_or(Digest::ZERO), terms);
             let first = actions.first().filter(|_| is_payroll && chain.end.is_none());
             let last = actions.get(open_count - 1).filter(|_| is_payroll);
             self.progress.lock().boundary_rows = first.into_iter().chain(last).cloned().collect();
@@ -275,6 +270,20 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 }
 
+/// Returns the transfers that continue the hash chain of `key` from `previous`.
+pub(crate) fn build_chain<'a>(
+    key: IdempotencyKey,
+    mut previous: Digest,
+    rows: impl IntoIterator<Item = &'a Terms>,
+) -> Vec<Action> {
+    let build_link = |terms| {
+        let action = build_transfer(terms, Some(PaymentIdentity::Key { key: key.0, previous }));
+        previous = read_link(&action).map_or(previous, |(_, digest)| digest);
+        action
+    };
+    rows.into_iter().map(build_link).collect()
+}
+
 /// Returns a transfer in the format of era 1 if it has no `identity`.
 pub(crate) fn build_transfer(terms: &Terms, identity: Option<PaymentIdentity>) -> Action {
     let Terms { payee: Payee::Account(recipient), amount, ref reference } = *terms else {
@@ -298,7 +307,7 @@ fn read_link(action: &Action) -> Option<(PaymentIdentity, Digest)> {
     Some((payment.identity, payment.compute_chain_digest()))
 }
 
-fn build_marker(sender: Address, key: IdempotencyKey, previous: Digest) -> Action {
+pub(crate) fn build_marker(sender: Address, key: IdempotencyKey, previous: Digest) -> Action {
     build_transfer(&build_marker_terms(sender), Some(PaymentIdentity::Key { key: key.0, previous }))
 }
 

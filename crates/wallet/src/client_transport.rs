@@ -43,6 +43,12 @@ impl ClientTransport {
         }
     }
 
+    /// For an account whose signer is not the wallet. The wallet still obtains its connectors.
+    #[must_use]
+    pub fn with_account(self, address: Address) -> Self {
+        Self { address, ..self }
+    }
+
     pub fn get_client(&self) -> &Client {
         self.wallet.get_client()
     }

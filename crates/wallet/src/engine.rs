@@ -51,6 +51,10 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         Self { base_payer: Some(base_payer), ..self }
     }
 
+    pub fn get_address(&self) -> Address {
+        self.address
+    }
+
     pub fn get_store(&self) -> &S {
         &self.store
     }

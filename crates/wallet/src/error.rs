@@ -61,6 +61,9 @@ pub enum Error {
     LinkUnfunded { amount: Amount },
     #[error("{0}")]
     UncertainBalance(String),
+    /// A signer that needs people has given no signature.
+    #[error("it is not approved: {0}")]
+    Unapproved(String),
 }
 
 impl Error {
@@ -79,7 +82,9 @@ impl Error {
             | Self::Pending
             | Self::Expired { .. }
             | Self::ConnectorUsed => ErrorCode::Timeout,
-            Self::NonceHeld { .. } | Self::UncertainBalance(_) => ErrorCode::Unavailable,
+            Self::NonceHeld { .. } | Self::UncertainBalance(_) | Self::Unapproved(_) => {
+                ErrorCode::Unavailable
+            }
         })
     }
 }

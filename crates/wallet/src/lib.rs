@@ -10,6 +10,7 @@
 // Each implementation's futures are `Send` if its own fields allow it.
 #![allow(async_fn_in_trait)]
 
+mod authorization;
 mod base_payment;
 mod boundary;
 mod call;
@@ -38,6 +39,7 @@ mod store;
 mod transport;
 mod withdrawal;
 
+pub use authorization::{Authorization, Subject};
 pub use base_payment::{BaseFunding, BasePayer};
 pub use client_transport::ClientTransport;
 pub use engine::Engine;

@@ -10,6 +10,7 @@ pub mod demo;
 pub mod devnet;
 pub mod gateway;
 pub mod genesis;
+pub mod joint;
 pub mod key;
 pub mod member;
 pub mod node;

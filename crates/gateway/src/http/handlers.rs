@@ -18,6 +18,7 @@ use crate::Gateway;
 use crate::customers::Customer;
 use crate::error::{Error, Result};
 use crate::events::Event;
+use crate::joint::{Exchange, ExchangeResult, Proposal};
 use crate::payments::{BaseAddress, Order, Payment, PaymentKind};
 use crate::reconciliation::{Day, Reconciliation, ReconciliationEntry};
 use crate::tokens::Token;
@@ -106,6 +107,21 @@ pub async fn get_account(State(gateway): GatewayState) -> JsonResult<Account> {
     let account = gateway.get_client().get_account(gateway.get_address()).await?;
     let base_address = BaseAddress(gateway.get_wallet().get_base_key().get_output_key());
     Ok(Json(Account { address: account.address, base_address, balance: account.balance }))
+}
+
+pub async fn get_proposal(
+    State(gateway): GatewayState,
+    Path(Id(id)): Path<Id>,
+) -> JsonResult<Proposal> {
+    gateway.get_proposal(&id).await.map(Json)
+}
+
+pub async fn exchange_approval(
+    State(gateway): GatewayState,
+    Path(Id(id)): Path<Id>,
+    Json(exchange): Json<Exchange>,
+) -> JsonResult<ExchangeResult> {
+    gateway.exchange_approval(&id, exchange).await.map(Json)
 }
 
 pub async fn put_customer(

@@ -48,6 +48,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> Router {
         .merge(build_payment_router(Link, &PUT_LINK, &CANCEL_LINK, &LIST_LINKS))
         .route(GET_ACCOUNT.path, get(handlers::get_account))
         .route(PUT_CUSTOMER.path, put(handlers::put_customer).get(handlers::get_customer))
+        .route(GET_PROPOSAL.path, get(handlers::get_proposal).post(handlers::exchange_approval))
         .route(LIST_CUSTOMERS.path, get(handlers::list_customers))
         .route(LIST_EVENTS.path, get(handlers::list_events))
         .route(REPLAY_EVENTS.path, post(handlers::replay_events))

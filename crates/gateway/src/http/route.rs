@@ -9,6 +9,7 @@ use tovana_protocol::{Address, Amount};
 use crate::customers::Customer;
 use crate::error::Error;
 use crate::events::Event;
+use crate::joint::{Exchange, ExchangeResult, Proposal};
 use crate::payments::{
     BaseAddress, BatchOrder, DepositOrder, LinkOrder, Payment, PaymentState, TransferOrder,
     WithdrawalOrder,
@@ -63,6 +64,11 @@ tovana_api::routes! {
     CANCEL_DEPOSIT: Post "/v1/deposits/{id}/cancel" (()) -> Payment;
     /// Lists deposits, newest first.
     LIST_DEPOSITS: Get "/v1/deposits" (PaymentQuery) -> Page<Payment>;
+
+    /// Returns a payment of a joint account, as `tovana joint approve` shows it.
+    GET_PROPOSAL: Get "/v1/approvals/{id}" (()) -> Proposal;
+    /// Exchanges one signer's FROST messages for that payment.
+    EXCHANGE_APPROVAL: Post "/v1/approvals/{id}" (Exchange) -> ExchangeResult;
 
     /// Returns a customer's receiving address, whose payments the gateway then reports and sweeps.
     PUT_CUSTOMER: Put "/v1/customers/{id}" (()) -> Customer;

@@ -93,7 +93,7 @@ impl Gateway {
     }
 
     /// Returns a receiver that wakes when the driver's current or next attempt has ended.
-    pub(super) fn signal_driver(self: &Arc<Self>, id: &str, signal: Signal) -> watch::Receiver<()> {
+    pub(crate) fn signal_driver(self: &Arc<Self>, id: &str, signal: Signal) -> watch::Receiver<()> {
         let mut handles = self.drivers.handles.lock();
         let is_running = handles.contains_key(id);
         let handle = handles.entry(id.to_owned()).or_default().clone();
@@ -199,8 +199,9 @@ impl Gateway {
     ) -> std::result::Result<Payment, EngineError> {
         let plan = match plan {
             Some(plan) => plan,
-            None => Box::pin(order.prepare(&self.engine, self.get_address(), &last.id)).await?,
+            None => Box::pin(order.prepare(&self.engine, &last.id)).await?,
         };
+        self.check_first_approval(&plan).await?;
         let report = self.engine.execute(plan, &|_| {}).await?;
         Ok(order.apply_terms(match order {
             Order::Link(_) => Box::pin(self.advance_link(report, last.is_cancelling)).await?,

@@ -11,8 +11,7 @@ use tokio::time::sleep;
 use tovana_protocol::Amount;
 use tovana_wallet::{Error as EngineError, Failure, Link, LinkState, Outcome, Report};
 
-use super::driver::Signal;
-use super::{Payment, PaymentKind, PaymentState};
+use super::{Payment, PaymentKind, PaymentState, Signal};
 use crate::Gateway;
 use crate::error::{Error, Result};
 use crate::store::StoredPayment;

@@ -14,8 +14,7 @@ use tovana_platform::time::get_unix_time_ms;
 use tovana_protocol::Amount;
 use tovana_wallet::{Error as EngineError, Kind, Outcome, Plan, Quote, Record};
 
-pub use self::driver::Drivers;
-use self::driver::Signal;
+pub use self::driver::{Drivers, Signal};
 pub use self::order::*;
 pub use self::view::*;
 use crate::Gateway;
@@ -56,10 +55,11 @@ impl Gateway {
         id: &str,
         order: &Order,
     ) -> Result<(StoredPayment, Option<Plan>)> {
+        self.check_joint_kind(order.get_kind())?;
         order.check_row_count()?;
         check_outflow(token, order.compute_outflow())?;
         self.drivers.check_room()?;
-        let plan = order.prepare(&self.engine, self.get_address(), id).await?;
+        let plan = order.prepare(&self.engine, id).await?;
         let Quote { total, max_fee, merge_fee, .. } = plan.quote;
         let cost = match order {
             Order::Deposit(_) => {
@@ -187,6 +187,7 @@ impl Gateway {
         kind: PaymentKind,
         id: &str,
     ) -> Result<StoredPayment> {
+        self.check_joint_kind(kind)?;
         self.drivers.check_room()?;
         let fees = self.get_client().get_rules().get_fees();
         let cost = fees.transfer_fee.saturating_add(fees.record_fee);

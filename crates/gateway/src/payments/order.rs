@@ -5,11 +5,10 @@ use serde::{Deserialize, Serialize};
 use tovana_keys::{format_base_address, parse_base_address};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount};
-use tovana_wallet::{
-    Error as EngineError, Kind, LinkRequest, Payee, Plan, Request, SqliteEngine, Terms,
-};
+use tovana_wallet::{Error as EngineError, Kind, LinkRequest, Payee, Plan, Request, Terms};
 
 use super::{Payment, PaymentKind};
+use crate::Engine;
 use crate::error::{Error, Result};
 
 const MAX_BATCH_ROWS: usize = 10_000;
@@ -67,7 +66,7 @@ pub struct LinkOrder {
 #[serde(try_from = "String", into = "String")]
 pub struct BaseAddress(pub OutputKey);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Order {
     Transfer(TransferOrder),
@@ -118,17 +117,27 @@ impl Order {
         }
     }
 
-    /// `account` is the address of `engine`.
     pub async fn prepare(
         &self,
-        engine: &SqliteEngine,
-        account: Address,
+        engine: &Engine,
         id: &str,
     ) -> std::result::Result<Plan, EngineError> {
+        match self.build_request(id, engine.get_address()) {
+            Ok(request) => engine.prepare_unquoted(request).await,
+            Err(request) => engine.prepare_link(request).await,
+        }
+    }
+
+    /// A link has a request of another type. `account` is the gateway's address.
+    pub fn build_request(
+        &self,
+        id: &str,
+        account: Address,
+    ) -> std::result::Result<Request, LinkRequest> {
         let key = Some(id.to_owned());
         let request = match self {
             &Self::Link(LinkOrder { amount }) => {
-                return engine.prepare_link(LinkRequest { amount, key, allows_equal: false }).await;
+                return Err(LinkRequest { amount, key, allows_equal: false });
             }
             Self::Transfer(order) => Request::new(Kind::Transfer, vec![order.to_terms()]),
             Self::Batch(order) => {
@@ -151,7 +160,7 @@ impl Order {
                 Request { max_fee, ..Request::new(Kind::Deposit, rows) }
             }
         };
-        engine.prepare_unquoted(Request { key, ..request }).await
+        Ok(Request { key, ..request })
     }
 }
 

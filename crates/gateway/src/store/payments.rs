@@ -37,6 +37,13 @@ impl Store {
         self.0.read(move |connection| read_payment(connection, &id)).await
     }
 
+    /// Returns the payment without its rows.
+    pub async fn load_summary(&self, id: &str) -> Result<Option<Payment>> {
+        let (statement, id) =
+            ("SELECT summary, is_cancelling FROM payments WHERE id = ?", id.to_owned());
+        self.0.read(move |it| Ok(query_rows(it, statement, [id], read_summary)?.pop())).await
+    }
+
     /// Counts `cost` toward the token's `daily_limit` in the same transaction.
     pub async fn insert_payment(
         &self,

@@ -26,7 +26,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 }
 
-fn derive_rows(
+pub(crate) fn derive_rows(
     key: IdempotencyKey,
     rows: &[Terms],
     limit: Amount,
@@ -129,7 +129,7 @@ pub(super) fn build_action(row: &Row, withdrawal: &Withdrawal) -> Action {
 }
 
 /// Returns the open row that `action` withdraws.
-pub(super) fn read_row(action: &Action) -> Option<Row> {
+pub(crate) fn read_row(action: &Action) -> Option<Row> {
     let (withdrawal, reference) = (action.get_withdrawal()?, action.get_reference().to_owned());
     let terms =
         Terms { payee: Payee::Base(withdrawal.destination), amount: withdrawal.amount, reference };

@@ -14,6 +14,7 @@ use futures::future::join;
 use tovana_client::ClientError;
 use tovana_protocol::{Amount, Parameters};
 
+pub(crate) use self::keys::{derive_rows, read_row};
 pub use self::untracked::KnownWithdrawals;
 use crate::call::Call;
 use crate::{AccountView, Error, Method, Quote, Record, Row, Signer, State, Store, Transport};

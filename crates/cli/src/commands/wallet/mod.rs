@@ -25,7 +25,7 @@ mod request;
 mod resume;
 mod send;
 pub mod service;
-mod session;
+pub mod session;
 mod setup;
 pub mod statement;
 mod timer;

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::io::{self, IsTerminal as _};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::{Context as _, ensure};
@@ -177,11 +177,20 @@ impl Session {
     }
 
     pub fn read_given_passphrase(&self) -> anyhow::Result<Option<String>> {
-        let Some(path) = &self.options.passphrase_file else {
-            return Ok(std::env::var(PASSPHRASE_VARIABLE).ok());
-        };
-        read_passphrase_file(path).map(Some)
+        read_given_passphrase(self.options.passphrase_file.as_deref())
     }
+}
+
+/// Without a file, it reads the environment.
+pub fn read_given_passphrase(path: Option<&Path>) -> anyhow::Result<Option<String>> {
+    let Some(path) = path else { return Ok(std::env::var(PASSPHRASE_VARIABLE).ok()) };
+    read_passphrase_file(path).map(Some)
+}
+
+pub fn prompt_new_passphrase() -> anyhow::Result<String> {
+    let passphrase = prompt_secret("New passphrase: ")?;
+    ensure!(passphrase == prompt_secret("Repeat it: ")?, "the passphrases differ");
+    Ok(passphrase)
 }
 
 /// Reads a line from the terminal, without echo.

@@ -12,7 +12,7 @@ use tovana_wallet::Engine;
 
 use super::files::create_private_directory;
 use super::key_file::KeyFile;
-use super::session::{Session, prompt_secret};
+use super::session::{Session, prompt_new_passphrase, prompt_secret};
 use crate::base_address::describe_addresses;
 
 #[derive(clap::Args)]
@@ -113,12 +113,8 @@ fn format_word_grid(mnemonic: &str) -> String {
 fn choose_passphrase(session: &Session) -> anyhow::Result<String> {
     let passphrase = match session.read_given_passphrase()? {
         Some(passphrase) => passphrase,
-        None => {
-            let passphrase = prompt_secret("New passphrase: ")
-                .context("cannot encrypt the key file (--no-passphrase skips that)")?;
-            ensure!(passphrase == prompt_secret("Repeat it: ")?, "the passphrases differ");
-            passphrase
-        }
+        None => prompt_new_passphrase()
+            .context("cannot encrypt the key file (--no-passphrase skips that)")?,
     };
     ensure!(!passphrase.is_empty(), "the passphrase is empty; pass --no-passphrase to have none");
     Ok(passphrase)
