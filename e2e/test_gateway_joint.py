@@ -126,7 +126,7 @@ def start_understating_proxy(url: str) -> Iterator[str]:
 
 
 def test_each_kind_of_payment_needs_two_signers_who_have_seen_its_terms(company: Company) -> None:
-    recipient = company.devnet.list_nodes("operator")[0]["address"]
+    recipient = company.devnet.run_wallet("address")["address"]
     destination = company.call("GET", "/v1/account")["base_address"]
     for path, body in {
         "payments/mistake": {"recipient": recipient, "amount": 9_000},
@@ -140,7 +140,7 @@ def test_each_kind_of_payment_needs_two_signers_who_have_seen_its_terms(company:
 
     # The first signer approves throughout. One other declines, and one is shown false terms.
     with company.start_signer(1, "approve", "mistake") as first:
-        assert first.stderr is not None and any("1 of 2" in line for line in first.stderr)
+        assert first.stdout is not None and any("1 of 2" in line for line in first.stdout)
         with company.start_signer(2, "approve", "mistake", answer="") as second:
             assert "nothing was signed" in second.communicate(timeout=TIMEOUT_SECONDS)[1]
         with (
@@ -159,4 +159,9 @@ def test_each_kind_of_payment_needs_two_signers_who_have_seen_its_terms(company:
     genesis = company.devnet.network["genesis"]
     fees = 5 * company.devnet.get_transfer_fee() + 5 * genesis["era_2"]["fees"]["record_fee"]
     fees += 2_000 + genesis["parameters"]["min_withdrawal_fee"]
-    assert company.call("GET", "/v1/account")["balance"] == STARTING_BALANCE - 57_120 - fees
+    # A proof may be a few seconds old.
+    expected, deadline = STARTING_BALANCE - 57_120 - fees, time.monotonic() + TIMEOUT_SECONDS
+    while (balance := company.call("GET", "/v1/account")["balance"]) > expected:
+        assert time.monotonic() < deadline, balance
+        time.sleep(0.1)
+    assert balance == expected

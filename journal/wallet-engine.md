@@ -63,8 +63,8 @@ then spends its funding coin, the key reports that deposit.
 
 **Pipelining.** Submitting the waiting payments in rounds is the simplest design, but adds up to one receipt's latency
 to each. Filling the nonce of a refused payment with a transfer to the wallet itself costs a fee, and fails when the
-balance is the reason. The engine instead interrupts the submissions behind the gap, and they sign again with lower
-nonces. Their keys make that safe. A transfer without a key cannot move, so it takes the nonce lock for itself.
+balance is the reason. The engine instead lets [another payment take that nonce](payout-pipeline.md). Their keys make
+that safe. A transfer without a key cannot move, so it takes the nonce lock for itself.
 
 **Locks.** Byte ranges of one file need no removal, but the only safe wrapper, `nix`, turns on a feature of `libc` and so
 rebuilt the whole workspace. Each lock is a POSIX record lock on a file of its own. `flock` was rejected because a forked
@@ -114,5 +114,4 @@ The aim was half of the old 8,200 lines, and it was missed. The engine has 6,000
 about 600. Deleting the guesses saved less than was added: lookup and cancellation of every kind from any device, pipelining, keyed
 deposits, the three traits, and the import of three released formats.
 
-A withdrawal pays 100 more, for its key. A keyed deposit pays one more base fee. The throughput of pipelined payments on real
-nodes has not been measured: each still reads its account, its key and its recipient before it is signed.
+A withdrawal pays 100 more, for its key. A keyed deposit pays one more base fee.

@@ -19,13 +19,11 @@ use crate::{
     Record, Report, Signer, State, Store, Transport,
 };
 
-/// Held while a nonce is selected and until its operation has an answer.
-pub(crate) const NONCE_LOCK: &str = "nonces";
 /// Held from the selection of base coins until the base ledger shows their change.
 pub(crate) const COIN_LOCK: &str = "coins";
 
 pub(crate) const CONCURRENT_READ_COUNT: usize = 16;
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A wait polls at this fraction of its duration so far, which suits any block interval.
 const POLL_INTERVAL_DIVISOR: u32 = 16;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tovana_client::ClientError;
 use tovana_protocol::{Action, Amount, PaymentIdentity, Salt, SignedAction};
 
-use crate::call::{Call, NONCE_LOCK};
+use crate::call::Call;
 use crate::chain::{build_transfer, read_terms};
 use crate::identifier::format_transfer_id;
 use crate::pipeline::BatchEnd;
@@ -32,7 +32,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         (mut account, read_time): (AccountView, Duration),
         locks: &mut Vec<S::Lock>,
     ) -> Result<(), Error> {
-        locks.push(self.acquire_lock(NONCE_LOCK).await?);
+        locks.push(self.lock_nonces().await?);
         // An unfinished payment may have used many nonces that the store does not show yet.
         let has_unfinished = !self.engine.store.list_unfinished().await?.is_empty();
         if has_unfinished || self.transport.get_time().saturating_sub(read_time) > MAX_ACCOUNT_AGE {
@@ -53,7 +53,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
     /// Pays or cancels a transfer that has its identifier.
     pub(crate) async fn resume_salted(&self, record: &mut Record) -> Result<(), Error> {
-        let _lock = self.acquire_lock(NONCE_LOCK).await?;
+        let _lock = self.lock_nonces().await?;
         let nonce = self.refresh_salted(record).await?;
         self.submit_salted(record, nonce, false).await
     }

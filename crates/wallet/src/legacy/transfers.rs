@@ -11,7 +11,7 @@ use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
 use tovana_client::{ClientError, IdempotencyKey};
 use tovana_protocol::{Action, PaymentIdentity, encode};
 
-use crate::call::{Call, NONCE_LOCK};
+use crate::call::Call;
 use crate::chain::{build_transfer, read_terms};
 use crate::pipeline::BatchEnd;
 use crate::{
@@ -34,7 +34,7 @@ pub(crate) struct Search {
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     /// Pays or cancels the open rows of `record`.
     pub(crate) async fn pay_legacy(&self, record: &mut Record) -> Result<(), Error> {
-        let _lock = self.acquire_lock(NONCE_LOCK).await?;
+        let _lock = self.lock_nonces().await?;
         let (mut search, mut progress) = (Search::default(), (0, self.transport.get_time()));
         loop {
             self.refresh_legacy(record, &mut search).await?;

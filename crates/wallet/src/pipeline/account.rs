@@ -25,7 +25,7 @@ pub(super) struct SharedRead {
 }
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
-    /// Like [`Transport::read_account`].
+    /// Like [`Transport::read_account`], but never restricted to the watchers.
     pub(crate) async fn read_shared_account(
         &self,
         is_latest: bool,
@@ -42,7 +42,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 .map_err(|last_error| ClientError::Unavailable { elapsed, last_error });
         }
         let number = shared.started_count.fetch_add(1, Ordering::SeqCst) + 1;
-        let result = self.transport.read_account(is_latest).await;
+        let result = self.engine.transport.read_account(is_latest).await;
         *last = Some((number, result.as_ref().copied().map_err(ToString::to_string)));
         if let Ok(account) = result {
             pipeline.nonces.lock().update_account(account, self.transport.get_time());

@@ -19,17 +19,23 @@ use tovana_protocol::{Action, Amount, Digest};
 
 use self::account::SharedRead;
 use self::nonces::{Nonces, Reservation, Standing, sum_amounts};
-use crate::call::{Call, NONCE_LOCK};
+use crate::call::{Call, MIN_POLL_INTERVAL};
 use crate::{Error, ExecutedAction, Signer, Store, Transport};
 
 /// A submission looks for a gap below it at a quarter of its age, within these bounds. A new
 /// payment has one such interval to fill the gap.
 const MIN_GAP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_GAP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long overlapping submissions keep the nonce lock before they let a waiting process have it.
+const NONCE_TURN: Duration = Duration::from_secs(1);
+/// Held while a nonce is selected and until its operation has an answer.
+const NONCE_LOCK: &str = "nonces";
+/// Held by the next in line for the nonce lock.
+const NONCE_QUEUE_LOCK: &str = "nonce queue";
 
 pub(crate) struct Pipeline<Lock> {
-    /// The submissions of one engine share the store's nonce lock.
-    shared_lock: futures::lock::Mutex<Weak<Lock>>,
+    /// The submissions of one engine share the store's nonce lock. Its turn began at this time.
+    shared_lock: futures::lock::Mutex<(Weak<Lock>, Duration)>,
     nonces: Mutex<Nonces>,
     proved_read: SharedRead,
     latest_read: SharedRead,
@@ -39,7 +45,7 @@ pub(crate) struct Pipeline<Lock> {
 struct ReservationGuard<'a> {
     nonces: &'a Mutex<Nonces>,
     reservation: Reservation,
-    /// The nonces from this one on are unused.
+    /// The nonces from this one on count as gaps, until a read of the account shows them as used.
     first_free: u64,
 }
 
@@ -62,7 +68,7 @@ pub(crate) enum BatchEnd {
 impl<Lock> Default for Pipeline<Lock> {
     fn default() -> Self {
         let (nonces, proved_read, latest_read) = Default::default();
-        Self { shared_lock: Weak::new().into(), nonces, proved_read, latest_read }
+        Self { shared_lock: (Weak::new(), Duration::ZERO).into(), nonces, proved_read, latest_read }
     }
 }
 
@@ -108,13 +114,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             guard.first_free = last.signed.nonce.saturating_add(1);
             nonces.mark_used(guard.first_free);
         }
-        match &batch.end {
-            BatchEnd::Stopped(ClientError::Unacknowledged { .. }) => nonces.forget_ledger(),
-            // Another operation has filled the nonce, so it blocks no later one.
-            BatchEnd::Conflict(error) if error.get_code().is_some_and(ErrorCode::is_nonce_used) => {
-                guard.first_free = guard.first_free.saturating_add(1);
-            }
-            _ => {}
+        if let BatchEnd::Stopped(ClientError::Unacknowledged { .. }) = batch.end {
+            nonces.forget_ledger();
         }
         drop(nonces);
         Ok(batch)
@@ -198,13 +199,31 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         Batch { included, end }
     }
 
+    /// Excludes every other submission from this store.
+    pub(crate) async fn lock_nonces(&self) -> Result<S::Lock, Error> {
+        let _queue = self.acquire_lock(NONCE_QUEUE_LOCK).await?;
+        self.acquire_lock(NONCE_LOCK).await
+    }
+
     async fn share_nonce_lock(&self) -> Result<Arc<S::Lock>, Error> {
-        let mut shared = self.engine.pipeline.shared_lock.lock().await;
+        let (store, time) = (&self.engine.store, self.transport.get_time());
+        let (shared, turn_start) = &mut *self.engine.pipeline.shared_lock.lock().await;
         if let Some(lock) = shared.upgrade() {
-            return Ok(lock);
+            if time.saturating_sub(*turn_start) < NONCE_TURN {
+                return Ok(lock);
+            }
+            if store.try_lock(NONCE_QUEUE_LOCK).await?.is_some() {
+                *turn_start = time;
+                return Ok(lock);
+            }
         }
-        let lock = Arc::new(self.acquire_lock(NONCE_LOCK).await?);
-        *shared = Arc::downgrade(&lock);
+        let wait_start = self.transport.get_time();
+        let lock = Arc::new(self.lock_nonces().await?);
+        // After a wait, the previous holder has used the nonces that the submissions have read.
+        if self.transport.get_time().saturating_sub(wait_start) >= MIN_POLL_INTERVAL {
+            self.read_shared_account(true).await.ok();
+        }
+        (*shared, *turn_start) = (Arc::downgrade(&lock), self.transport.get_time());
         Ok(lock)
     }
 }

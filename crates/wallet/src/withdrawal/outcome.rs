@@ -7,7 +7,7 @@ use tovana_client::{ClientError, IdempotencyKey};
 use tovana_protocol::{Amount, BaseHeight, Digest, PaymentIdentity, SignedAction};
 
 use super::keys::{derive_owner, get_lock, get_row_key, hash_terms, read_row};
-use crate::call::{Call, NONCE_LOCK, run_concurrently};
+use crate::call::{Call, run_concurrently};
 use crate::chain::build_transfer;
 use crate::pipeline::BatchEnd;
 use crate::{
@@ -242,7 +242,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     async fn revoke_nonce(&self, attempt: &Attempt) -> Result<String, Error> {
-        let _lock = self.acquire_lock(NONCE_LOCK).await?;
+        let _lock = self.lock_nonces().await?;
         let nonce = self.transport.read_account(true).await?.nonce;
         if nonce > attempt.nonce && !self.has_expired(attempt).await? {
             return Err(Error::Unexecuted);

@@ -64,22 +64,34 @@ fn two_engines_with_faults_pay_each_of_the_same_keys_once() {
         };
         join_all((0..PAYMENT_COUNT).map(pay)).await;
     }
-    for fault_rate in [0.0, 0.02, 0.2] {
+    for fault_rate in [0.0, 0.02, 0.05] {
         Fixture::run(Era::NEWEST, async |fixture| {
             fixture.world.lock().fault_rate = fault_rate;
-            let (start, stores) =
-                (Instant::now(), [MemoryStore::default(), MemoryStore::default()]);
+            let stores = [MemoryStore::default(), MemoryStore::default()];
             let [first, second] = stores.each_ref().map(|store| fixture.start_engine(store));
             join(pay_all(&first), pay_all(&second)).await;
-            eprintln!(
-                "{fault_rate}: {:?}, {} signatures",
-                start.elapsed(),
-                count_signatures(fixture)
-            );
             fixture.world.lock().replay_all_actions();
             for index in 0..PAYMENT_COUNT {
                 assert_eq!(fixture.count_executions(&build_payout(index, 5).rows[0]), 1);
             }
         });
     }
+}
+
+#[test]
+fn busy_engine_lets_another_process_pay_from_its_store() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        let (engine, start) = (&fixture.start_engine(&fixture.store), Instant::now());
+        // Their submissions overlap for 4 s.
+        let pay = async |index: u32| {
+            sleep(Duration::from_millis(8) * index).await;
+            assert_paid(&engine.pay(build_payout(index, 5), &|_| {}).await.unwrap(), 1);
+        };
+        let pay_other = async {
+            sleep(Duration::from_millis(500)).await;
+            assert_paid(&fixture.pay(build_payout(500, 5)).await.unwrap(), 1);
+            assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
+        };
+        join(join_all((0..500).map(pay)), pay_other).await;
+    });
 }

@@ -5,7 +5,7 @@ use tovana_client::{ClientError, WithdrawalProgress};
 use tovana_protocol::{Amount, BaseHeight};
 
 use super::{Run, Track};
-use crate::call::{NONCE_LOCK, run_concurrently};
+use crate::call::run_concurrently;
 use crate::identifier::is_generated_id;
 use crate::pipeline::{Batch, BatchEnd};
 use crate::withdrawal::keys::{build_action, get_lock, has_record};
@@ -54,7 +54,7 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
         let connectors = call.obtain_connectors(&terms, self.fee).await?;
         let (mut lock, mut first_nonce) = (None, 0);
         if !has_record(&rows[0].1) {
-            lock = Some(call.acquire_lock(NONCE_LOCK).await?);
+            lock = Some(call.lock_nonces().await?);
             let mut account = call.transport.read_account(true).await?;
             account.nonce = call.find_next_nonce(&account).await?;
             call.check_nonce_is_free(&account).await?;
