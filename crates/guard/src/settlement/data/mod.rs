@@ -156,11 +156,17 @@ impl CheckpointData {
             && index < checkpoint.segment_count
         {
             let log = checkpoint.into();
-            let (key, page) =
-                (self.get_page(log, index).or_else(|| self.update_request(log, index, None)))
-                    .with_context(|| format!("segment {index} is not stored"))?;
-            let digests = &page.digests[(index - key.start) as usize..];
-            digests.iter().for_each(|digest| tree.append(*digest));
+            let digests = match self.get_page(log, index) {
+                Some((key, page)) => Some(page.digests[(index - key.start) as usize..].to_vec()),
+                // It may be a void checkpoint of the past, which no peer would serve.
+                None if log.segment_count <= self.archived.count_segments() => self
+                    .archived
+                    .read_segment(log, index)
+                    .map(|it| vec![it.segment.compute_digest()]),
+                None => self.update_request(log, index, None),
+            };
+            let digests = digests.with_context(|| format!("segment {index} is not stored"))?;
+            digests.into_iter().for_each(|digest| tree.append(digest));
         }
         Ok(tree)
     }

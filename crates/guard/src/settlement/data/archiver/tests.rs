@@ -4,7 +4,11 @@ use std::path::{Path, PathBuf};
 use rand::{RngExt as _, SeedableRng as _};
 use tempfile::TempDir;
 use tovana_archive::{Archive, Config};
-use tovana_protocol::{Action, Address, NetworkId, Operation, SecretKey, SignedAction, merkle};
+use tovana_ledger::schedule::{Availability, CheckpointRecord, LogPosition};
+use tovana_protocol::base::OutputKey;
+use tovana_protocol::{
+    Action, Address, NetworkId, Operation, SecretKey, SideHeight, SignedAction, merkle,
+};
 use tovana_storage::{FailureRates, MemoryDisk, MirrorConfig, Scrubber, Store};
 
 use super::super::VerifiedSegments;
@@ -93,6 +97,27 @@ impl Node {
         LogId { root: digests.collect::<merkle::Tree>().compute_root(), segment_count }
     }
 
+    fn build_checkpoint(&self, range: Range<u64>) -> CheckpointRecord {
+        let mut log = merkle::Accumulator::default();
+        self.segments[..range.start as usize].iter().for_each(|it| log.append(it.compute_digest()));
+        CheckpointRecord {
+            index: 0,
+            height: BaseHeight(0),
+            start: LogPosition {
+                log,
+                weight: 0,
+                side_height: SideHeight(0),
+                next_committee: Digest::ZERO,
+            },
+            segment_count: range.end,
+            log_root: self.get_log(range.end).root,
+            weight: 0,
+            imported_height: BaseHeight(0),
+            poster_key: OutputKey([0; 32]),
+            availability: Availability::NotDemanded,
+        }
+    }
+
     /// Returns the first result that is not [`Progress::Advanced`].
     fn run_archiver(
         &self,
@@ -119,6 +144,9 @@ impl Node {
     fn assert_readable(&self, data: &CheckpointData) {
         for range in list_checkpoint_ranges() {
             let log = self.get_log(range.end);
+            let checkpoint = self.build_checkpoint(range.clone());
+            assert!(data.is_stored(&checkpoint));
+            assert_eq!(data.load_log(&checkpoint).unwrap().compute_root(), log.root);
             for index in range {
                 let (segment, proof) =
                     (&self.segments[index as usize], self.tree.prove(index, log.segment_count));
