@@ -21,6 +21,7 @@ use crate::support::Fixture;
 
 const FORGER: NodeId = NodeId::Operator(0);
 const TIMEOUT: Duration = Duration::from_secs(180);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 const BLOCK_INTERVAL_MS: u64 = 200;
 /// Makes a fork longer than the real log for the whole test. Replicas that can tell that the settled
 /// log is a fork prove no state, and the audit of the run could then read none.
@@ -47,7 +48,7 @@ async fn run_attack(
 }
 
 async fn admit_checkpoint(run: &Run, request: ForgeCheckpoint) -> Result<u64> {
-    admit_forged_checkpoint(run, FORGER, request, BLOCK_INTERVAL_MS).await
+    admit_forged_checkpoint(run, FORGER, request, BLOCK_INTERVAL_MS, TIMEOUT).await
 }
 
 /// Returns the settled balance of `account`, once `segment_count` segments have settled.
@@ -71,7 +72,7 @@ async fn fork_before_a_withdrawal(run: &Run) -> Result<()> {
     run.wait_for_blocks(2).await?;
     stop_mining(run, FORGER).await?;
     let receipt = submit_request(run, &request).await?;
-    record_transfers(run, vec![(1, 2, Amount(7))]).await?;
+    record_transfers(run, vec![(1, 2, Amount(7))], TRANSFER_TIMEOUT).await?;
 
     let action = Action::Transfer { recipient: STRANGER, amount: Amount(900_000) };
     let segment = Segment::Operations(vec![encode(&sign_first_action(run, 0, action))]);
@@ -123,7 +124,7 @@ async fn understate_the_bytes_of_a_credit(run: &Run) -> Result<()> {
     ];
     stop_mining(run, FORGER).await?;
     // The first segment of a checkpoint always executes.
-    record_transfers(run, vec![(4, 5, Amount(7))]).await?;
+    record_transfers(run, vec![(4, 5, Amount(7))], TRANSFER_TIMEOUT).await?;
     let (accounts, mut missing_byte_count, mut real_count) =
         (run.devnet.config.get_accounts(), 0, None);
     for (sender, recipient) in [(2, 0), (3, 1)] {

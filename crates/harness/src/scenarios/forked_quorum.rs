@@ -70,7 +70,7 @@ async fn run_attacks(run: &Run, group_size: u64) -> anyhow::Result<()> {
     let users = Users::new(&run.client, &run.history)?;
 
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
-    let load = start_load(run, 0..first_user).await?;
+    let load = start_load(run, 0..first_user, STEP_TIMEOUT).await?;
     withdraw_all(run, &users, &list_withdrawals(run, first_user..first_exit)).await?;
     run.stop_clock().await?;
     load.stop().await?;
@@ -114,7 +114,7 @@ impl Attack<'_> {
     /// guard knows that log.
     async fn record_transfer(&mut self) -> anyhow::Result<u64> {
         let transfer = (self.take_account(), self.take_account(), Amount(7));
-        record_transfers(self.run, vec![transfer]).await?;
+        record_transfers(self.run, vec![transfer], STEP_TIMEOUT).await?;
         let certified = self.run.history.get_newest_certificate();
         let header = certified.context("no transfer has a receipt")?.header;
         let admin = self.run.devnet.connect_admin(FORGER);
@@ -154,14 +154,17 @@ impl Attack<'_> {
         let receipted_count = self.record_transfer().await?;
         let request = ForgeCheckpoint::new(&run.devnet, vec![build_filler()], true);
         let interval_ms = WAITING_BLOCK_INTERVAL_MS;
-        let count = admit_forged_checkpoint(run, FORGER, request.clone(), interval_ms).await?;
+        let count =
+            admit_forged_checkpoint(run, FORGER, request.clone(), interval_ms, STEP_TIMEOUT)
+                .await?;
         let admitted_count = self.wait_for_void(count).await?;
         ensure!(
             admitted_count >= receipted_count,
             "the void left {admitted_count} segments, and the receipts need {receipted_count}"
         );
         stop_mining(run, FORGER).await?;
-        let count = admit_forged_checkpoint(run, FORGER, request, interval_ms).await?;
+        let count =
+            admit_forged_checkpoint(run, FORGER, request, interval_ms, STEP_TIMEOUT).await?;
         self.wait_for_void(count).await.map(drop)
     }
 
@@ -182,7 +185,7 @@ impl Attack<'_> {
                 + Segment::Operations(vec![encode(&credit)]).count_bytes() as u64,
             ..ForgeCheckpoint::new(&run.devnet, Vec::new(), false)
         };
-        admit_forged_checkpoint(run, FORGER, request, LOAD_BLOCK_INTERVAL_MS).await?;
+        admit_forged_checkpoint(run, FORGER, request, LOAD_BLOCK_INTERVAL_MS, STEP_TIMEOUT).await?;
         let withdrawal = prepare_withdrawal(run, accomplice, Amount(balance / 5 * 6)).await?;
         let action = Action::Withdraw(withdrawal.clone().into());
         self.submit_operation(&sign_first_action(run, accomplice, action)).await?;
@@ -207,7 +210,8 @@ impl Attack<'_> {
             real_count: Some(index),
             ..ForgeCheckpoint::new(&run.devnet, segments, false)
         };
-        admit_forged_checkpoint(run, FORGER, request.clone(), LOAD_BLOCK_INTERVAL_MS).await?;
+        admit_forged_checkpoint(run, FORGER, request.clone(), LOAD_BLOCK_INTERVAL_MS, STEP_TIMEOUT)
+            .await?;
         run.wait_for_blocks(run.get_parameters().fronting_timeout).await?;
         Ok((withdrawal, request))
     }

@@ -89,5 +89,5 @@ fn choose_lost_operators(run: &Run) -> Vec<NodeId> {
 async fn start_load(run: &Run, phase_index: u64) -> anyhow::Result<Load> {
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
     let half = run.options.account_count / 2;
-    steps::start_load(run, phase_index * half..(phase_index + 1) * half).await
+    steps::start_load(run, phase_index * half..(phase_index + 1) * half, 2 * STEP_TIMEOUT).await
 }

@@ -21,24 +21,32 @@ const TRANSFER_RATE: usize = 3_000;
 /// Above the bid of any honest checkpoint in a block that has room.
 const FORGER_FEE: Amount = Amount(1_000_000);
 
-/// Starts transfers among `accounts`, which run until the load is stopped.
-pub async fn start_load(run: &Run, accounts: Range<u64>) -> anyhow::Result<Load> {
+/// Starts transfers among `accounts`, which run until the load is stopped or `max_duration` ends.
+pub async fn start_load(
+    run: &Run,
+    accounts: Range<u64>,
+    max_duration: Duration,
+) -> anyhow::Result<Load> {
     let (all_accounts, rate) =
         (run.devnet.config.get_accounts(), run.options.get_transfer_rate(TRANSFER_RATE));
-    let workload = Workload { accounts, ..Workload::new(&all_accounts, rate, STEP_TIMEOUT) };
+    let workload = Workload { accounts, ..Workload::new(&all_accounts, rate, max_duration) };
     Load::start(&run.client, &run.history, workload.generate_requests()?, LoadOptions::default())
         .await
 }
 
 /// Sends one recorded transfer for each `(sender, recipient, amount)`, and waits for the answers.
-pub async fn record_transfers(run: &Run, transfers: Vec<(u64, u64, Amount)>) -> anyhow::Result<()> {
+pub async fn record_transfers(
+    run: &Run,
+    transfers: Vec<(u64, u64, Amount)>,
+    transfer_timeout: Duration,
+) -> anyhow::Result<()> {
     let requests = transfers.into_iter().map(|(sender, recipient, amount)| Request {
         offset: Duration::ZERO,
         kind: RequestKind::Transfer { recipient },
         sender,
         amount,
     });
-    let options = LoadOptions { transfer_timeout: STEP_TIMEOUT, ..LoadOptions::default() };
+    let options = LoadOptions { transfer_timeout, ..LoadOptions::default() };
     Load::start(&run.client, &run.history, requests, options).await?.wait().await
 }
 
@@ -79,13 +87,14 @@ pub async fn admit_forged_checkpoint(
     forger: NodeId,
     request: ForgeCheckpoint,
     interval_ms: u64,
+    timeout: Duration,
 ) -> anyhow::Result<u64> {
     let request = ForgeCheckpoint { min_fee: FORGER_FEE, ..request };
     let is_forged = |tag: &Tag| matches!(tag, Tag::Checkpoint(it) if it.certified_header.header.parent_state_root == FORGED_STATE_ROOT);
     let resume_mining = async {
         let is_posted = async || Ok(run.devnet.list_mempool_tags().await?.iter().any(is_forged));
-        wait_until("the forged checkpoint is posted", STEP_TIMEOUT, is_posted).await?;
+        wait_until("the forged checkpoint is posted", timeout, is_posted).await?;
         run.set_block_interval(interval_ms).await
     };
-    Ok(tokio::try_join!(run.devnet.call_node(forger, &request, STEP_TIMEOUT), resume_mining)?.0)
+    Ok(tokio::try_join!(run.devnet.call_node(forger, &request, timeout), resume_mining)?.0)
 }

@@ -113,7 +113,7 @@ async fn run_outage(
         ("resumption_blocks", resumption_blocks.into()),
     ]);
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
-    let load = start_load(run, third..2 * third).await?;
+    let load = start_load(run, third..2 * third, STEP_TIMEOUT).await?;
     run.wait_for_blocks(LOAD_BLOCK_COUNT).await?;
     load.stop().await?;
     check_payouts(run, &exits).await?;
@@ -147,14 +147,14 @@ async fn kill_under_load(
     load_accounts: Range<u64>,
     exits: &Exits,
 ) -> anyhow::Result<Vec<Receipt>> {
-    let load = start_load(run, load_accounts).await?;
+    let load = start_load(run, load_accounts, STEP_TIMEOUT).await?;
     run.wait_for_blocks(LOAD_BLOCK_COUNT).await?;
     stop_mining(run, WATCHER).await?;
 
     let amount = Amount(run.devnet.config.starting_balance.0 / 10 * 9);
     let payee = run.options.account_count - 2;
     let transfers = exits.overdrawn.iter().map(|exit| (exit.account, payee, amount));
-    record_transfers(run, transfers.collect()).await?;
+    record_transfers(run, transfers.collect(), STEP_TIMEOUT).await?;
     let client = run.client.clone().with_timeout(STEP_TIMEOUT);
     let submit_exit = async |exit: &Exit| client.submit(&exit.sign_operation(run)).await;
     let receipts = try_join_all(exits.acknowledged.iter().map(submit_exit)).await?;

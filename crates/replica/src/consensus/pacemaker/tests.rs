@@ -193,6 +193,29 @@ fn a_leader_relies_only_on_a_predecessor_that_has_not_failed_it() {
 }
 
 #[test]
+fn two_failing_neighbours_leave_the_slowdown_at_1() {
+    let mut fixture = Fixture::new();
+    for term in 1..7 * 40 {
+        match term % 7 {
+            1 | 2 => fixture.fail_term(term),
+            _ => fixture.enter_term(term),
+        }
+        assert_eq!(fixture.pacemaker.get_slowdown(), 1, "in term {term}");
+    }
+}
+
+#[test]
+fn slowdown_doubles_every_6_failures_with_40_operators() {
+    let now = Instant::now();
+    let mut fixture =
+        Fixture { pacemaker: Pacemaker::new((0..40).collect(), 0, 2 * TIMEOUT, now), now };
+    for term in 1..=12 {
+        fixture.fail_term(term);
+        assert_eq!(fixture.pacemaker.get_slowdown(), 1 << (term / 6), "in term {term}");
+    }
+}
+
+#[test]
 fn timeouts_grow_while_every_term_fails_and_shrink_afterwards() {
     let mut fixture = Fixture::new();
     for term in 1..100 {
