@@ -66,10 +66,32 @@ An import costs 738,000 units, so one checkpoint of 4,320 blocks executes for 50
 A backlog that is older than `inclusion_timeout` is therefore checkpointed 720 imports at a time, and receipts resume with the part that has the last overdue operation.
 One run of `total-outage` with 4 operators, the default parameters and a test build, on an overloaded machine, resumed after 50 blocks.
 
+## Checkpoints that kept a watcher from sealing
+
+The invariant is this: whatever checkpoints and demands others post, the watcher's custody log settles, or the watcher gets proof of a faulty quorum, within a bounded time.
+So each demanded checkpoint that starts below the custody length must be posted whole, get the custody log as a prefix, or be proof. And while the admitted log is shorter, the watcher must post a checkpoint that ends the gap, or see it refused.
+A model that did not write the code found the first two violations by reading, and a second one found the other three. Each could block exits for ever.
+
+| Attack | Cause | Fix |
+|---|---|---|
+| A checkpoint is longer than the replica's log, and only the guard can download it. One operator with the last block suffices. | The planner expected the guard to post it, and the guard took it for a fork. | Both use `is_in_replica`. Comparing lengths would miss a replica with a gap in its log. |
+| A checkpoint of exactly the custody log states over 6 GB. | Urgent posting skipped it, and a prefix must be shorter. | A watcher's urgent posts cover every checkpoint within its custody, whatever size it states. |
+| A peer serves a checkpoint very slowly. | The download of pending checkpoints never starts its next round, so the guard lacks the watcher's own checkpoint. | Urgent posting requests that data from the replica, in the other download loop. |
+| The first unsettled header states a future base height. | The backlog never became due, so the watcher posted no checkpoint. | The backlog is at least as old as the node's first sight of it. |
+| Headers state base heights that are too low. | The backlog was divided into tiny or refused parts, while the proof checked the head. | A watcher's first part is its custody log, and the proof checks the checkpoint that it posts. |
+
+The review proposed to count the second case as proof. That is unsafe: a log that was signed before era 3, or while the guard lagged, can exceed 6 GB under true headers, and a stranger's demand would then cause an early seal.
+The fixes add no kind of proof. The first case has none for a prefix that stops at the end of an epoch, because the committee may have been elected again. It then costs one void for each epoch of the custody log.
+
+The simulation covers the first two cases, and a test of the checkpoint duty covers the fourth. The third and fifth are argued, and have no test. Two limits remain, also by reading:
+
+- An operator's custody has no size limit, so the second attack can still stop an operator's seal, which matters only once every watcher is gone.
+- A withheld checkpoint counts as proof if its prefix stops at the end of an epoch. That is wrong if an honest committee was replaced and elected again while nothing was checkpointed.
+
 ## Tests
 
 `guard/tests/simulation/outages` runs the three state machines on the real schedule with the default parameters, against total outages and against a quorum that withholds, forks or overstates.
-It fails without each of five rules: the wait for the custody log, the uptime, the prefix, the custody limits and the proof of a fault. It has no fees and no data volume, and it models the replica's proof of a fault.
+It fails without each of seven rules: the wait for the custody log, the uptime, the prefix, the custody limits, the proof of a fault, the check of the replica's log and the posting of the custody log. It has no fees and no data volume, and it models the replica's proof of a fault.
 The scenarios `total-outage` and `forked-quorum` run the real nodes.
 
 Two mistakes showed in the tests. The node first named no prefix of a withheld checkpoint that was shorter than its custody log, so the blocks below a conflict waited for another checkpoint. And the simulation first passed without the wait for

@@ -27,7 +27,7 @@ mod snapshots;
 pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};
 pub use handle::{GenesisLoader, SettledView, SettlementHandle};
-pub use posting::{is_solo_postable, post_prefix_data};
+pub use posting::{is_in_replica, is_solo_postable, needs_urgent_posting, post_prefix_data};
 
 use crate::{Guard, Service};
 

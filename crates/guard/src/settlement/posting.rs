@@ -103,15 +103,28 @@ async fn post_stripes(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
-/// Lists the demanded checkpoints that have half of `max_availability_delay` left at most, within
-/// the data that one node can post in that time.
-fn list_urgent(view: &SettledView, parameters: &Parameters) -> Vec<CheckpointRecord> {
-    let is_urgent = |checkpoint: &CheckpointRecord| {
+/// Lists the demanded checkpoints that have half of `max_availability_delay` left at most.
+fn list_overdue(
+    view: &SettledView,
+    parameters: &Parameters,
+) -> impl Iterator<Item = CheckpointRecord> {
+    list_demanded(view).take_while(|checkpoint| {
         checkpoint.get_posting_deadline(parameters).count_blocks_since(view.height)
             <= parameters.max_availability_delay / 2
-            && is_solo_postable(&view.records, parameters, checkpoint)
-    };
-    list_demanded(view).take_while(is_urgent).collect()
+    })
+}
+
+/// Whether a node posts an overdue `checkpoint` of its log, whoever is on duty.
+///
+/// `custody_count` is the segment count of a watcher's custody log. The watcher has measured that
+/// log, so a header that overstates its size does not exclude it.
+pub fn needs_urgent_posting(
+    records: &impl ReadStore,
+    parameters: &Parameters,
+    checkpoint: &CheckpointRecord,
+    custody_count: u64,
+) -> bool {
+    checkpoint.segment_count <= custody_count || is_solo_postable(records, parameters, checkpoint)
 }
 
 /// Whether one node can post `checkpoint` and its pending predecessors in time, with no help.
@@ -129,18 +142,35 @@ pub fn is_solo_postable(
 async fn post_urgent_data(guard: Guard) -> anyhow::Result<()> {
     let parameters = &guard.genesis.parameters;
     loop {
-        guard.settlement.wait_for_view(|view| !list_urgent(view, parameters).is_empty()).await;
+        guard
+            .settlement
+            .wait_for_view(|view| list_overdue(view, parameters).next().is_some())
+            .await;
+        // An operator's custody has no size limit.
+        let custody_count = match guard.kind {
+            NodeKind::Operator => 0,
+            NodeKind::Watcher => guard.side_chain.fetch_custody_count().await,
+        };
         let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
         // Operators escalate their bids, so they must not outbid each other.
         let quota = Quota::new(match guard.kind {
             NodeKind::Operator => view.ledger.get_committee().get_operators().len(),
             NodeKind::Watcher => 1,
         });
-        let (urgent, mut checkpoints) = (list_urgent(&view, parameters), Vec::new());
+        let urgent: Vec<_> = list_overdue(&view, parameters)
+            .take_while(|it| needs_urgent_posting(&view.records, parameters, it, custody_count))
+            .collect();
         drop(view);
+        let (data, mut checkpoints) = (&guard.settlement.data, Vec::new());
         for checkpoint in urgent {
-            if guard.settlement.data.is_stored(&checkpoint) && !is_fork(&guard, &checkpoint).await {
-                checkpoints.push(checkpoint);
+            if data.is_stored(&checkpoint) {
+                checkpoints.extend((!is_fork(&guard, &checkpoint).await).then_some(checkpoint));
+            } else if checkpoint.segment_count <= custody_count
+                && !data.is_understated(&checkpoint)
+                && is_in_replica(&guard, &checkpoint).await
+            {
+                // A slow peer can stall the downloads of pending checkpoints, but not this one.
+                request_download(&guard, checkpoint).await?;
             }
         }
         let (sender, receiver) = mpsc::channel(1);
@@ -195,18 +225,27 @@ pub async fn post_prefix_data(
             tokio::try_join!(produce, confirm_posts(guard, receiver, Quota::new(1)))?;
             next_height = next_height.max(guard.base.get_tip_height());
         } else {
-            // The miss starts the download from the replica.
-            run_blocking(guard, move |guard| Ok(guard.settlement.data.load_log(&prefix).ok()))
-                .await?;
+            request_download(guard, prefix).await?;
         }
         guard.settlement.wait_for_height(next_height).await;
     }
 }
 
+/// The read's miss starts a download with no size limit, so `checkpoint` must be in the replica's log.
+async fn request_download(guard: &Guard, checkpoint: CheckpointRecord) -> anyhow::Result<()> {
+    let load_log = move |guard: &Guard| Ok(guard.settlement.data.load_log(&checkpoint).ok());
+    run_blocking(guard, load_log).await.map(drop)
+}
+
+/// Whether the replica serves the last segment of `checkpoint`.
+pub async fn is_in_replica(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
+    let last_index = checkpoint.segment_count.saturating_sub(1);
+    !guard.segments.read_segments(checkpoint.into(), last_index).await.is_empty()
+}
+
 /// Whether the replica has caught up with a live quorum, and lacks the checkpoint's log.
 async fn is_fork(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
-    let last_index = checkpoint.segment_count.saturating_sub(1);
-    guard.segments.read_segments(checkpoint.into(), last_index).await.is_empty()
+    !is_in_replica(guard, checkpoint).await
         && guard.side_chain.wait_until_synced().now_or_never().is_some()
 }
 

@@ -19,6 +19,15 @@ pub struct PrefixPlanner {
     pub has_live_quorum: bool,
 }
 
+/// Which of the node's two processes have the data of a checkpoint.
+#[derive(Clone, Copy)]
+pub struct DataStatus {
+    /// Whether the guard has stored it.
+    pub is_stored: bool,
+    /// If false, the guard may treat the checkpoint as a fork, and post none of it.
+    pub is_in_replica: bool,
+}
+
 impl PrefixPlanner {
     /// Returns the greatest length of the prefix to post for `checkpoint`, if one is needed.
     ///
@@ -29,7 +38,7 @@ impl PrefixPlanner {
         records: &impl ReadStore,
         parameters: &Parameters,
         checkpoint: &CheckpointRecord,
-        is_stored: bool,
+        DataStatus { is_stored, is_in_replica }: DataStatus,
     ) -> Option<u64> {
         let is_demanded = matches!(checkpoint.availability, Availability::Demanded { .. });
         if !is_demanded || !self.is_on_duty(records, parameters, checkpoint) {
@@ -37,7 +46,8 @@ impl PrefixPlanner {
         }
         let (posted_count, max_count) =
             (count_posted_segments(records, checkpoint), checkpoint.segment_count - 1);
-        let is_postable = is_stored && is_solo_postable(records, parameters, checkpoint);
+        let is_postable =
+            is_stored && is_in_replica && is_solo_postable(records, parameters, checkpoint);
         let custody_count = self.custody_count.min(max_count);
         if !is_postable && custody_count > posted_count {
             return Some(custody_count);

@@ -37,13 +37,16 @@ struct Overdue {
 pub(super) struct CheckpointDuty {
     parameters: Parameters,
     address: Address,
+    /// The tip at which this node first saw segments that no checkpoint has covered yet, and their
+    /// `end_count`. It bounds `oldest_height`, which a quorum can falsify.
+    first_seen: Option<(BaseHeight, u64)>,
     overdue: Option<Overdue>,
     posted_height: BaseHeight,
 }
 
 impl CheckpointDuty {
     pub fn new(parameters: Parameters, address: Address) -> Self {
-        Self { parameters, address, overdue: None, posted_height: BaseHeight(0) }
+        Self { parameters, address, first_seen: None, overdue: None, posted_height: BaseHeight(0) }
     }
 
     /// Returns the least fee to offer, if this node is to post a checkpoint of `backlog` now.
@@ -54,10 +57,12 @@ impl CheckpointDuty {
         operators: &[Address],
     ) -> Option<Amount> {
         let parameters = &self.parameters;
-        let previous = self.overdue.take();
+        let (previous, first_seen) = (self.overdue.take(), self.first_seen.take());
         let Backlog { start_count, end_count, oldest_height, .. } = backlog?;
+        let first_seen = first_seen.filter(|(_, end_count)| start_count < *end_count);
+        let (first_tip, _) = *self.first_seen.insert(first_seen.unwrap_or((tip, end_count)));
         let interval_blocks = (parameters.availability_window / 72).max(parameters.confirmations);
-        let late_blocks = (tip.count_blocks_since(oldest_height))
+        let late_blocks = (tip.count_blocks_since(oldest_height.min(first_tip)))
             .checked_sub(parameters.confirmations + interval_blocks)?;
         let fresh = Overdue { due_height: tip, end_count, start_count, lost_block_count: 0 };
         let previous = previous.filter(|overdue| start_count < overdue.end_count);
@@ -164,6 +169,25 @@ mod tests {
         for index in [0, 39, 40] {
             let record = simulate(index..index + 1, |_| None);
             assert!(record.max_lag_blocks <= 96 && !record.is_reported);
+        }
+    }
+
+    #[test]
+    fn false_oldest_height_does_not_stop_a_watcher_from_checkpointing() {
+        let operators: Vec<_> = (0..OPERATOR_COUNT).map(|index| Address([index; 32])).collect();
+        // With 1 segment a block, a stranger keeps changing the start of the backlog.
+        for segments_per_block in [0, 1] {
+            let mut duty = CheckpointDuty::new(Parameters::default(), Address([40; 32]));
+            let first_post = (1_000..BLOCK_COUNT).find(|tip| {
+                let backlog = Backlog {
+                    start_count: u64::from(*tip) * segments_per_block,
+                    end_count: 1_000_000,
+                    oldest_height: BaseHeight(u32::MAX),
+                    withdrawals: None,
+                };
+                duty.process_tip(BaseHeight(*tip), Some(backlog), &operators).is_some()
+            });
+            assert_eq!(first_post, Some(1_096));
         }
     }
 

@@ -102,8 +102,7 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
                     .with_deadline(tip.add_blocks(parameters.availability_window / 8))
                     .with_min_fee(min_fee.to_bitcoin())
             };
-            let limit =
-                backlog.map_or(CheckpointLimit::Head, |it| select_limit(&context, &it, tip));
+            let limit = select_limit(&context, backlog, tip).await;
             regular.post_checkpoint(&context, &start, limit, build_post).await?;
         }
         // A withdrawal that arrives before the next block can still have its checkpoint in it.
@@ -119,8 +118,7 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
                         .with_deadline(tip.next())
                         .with_fee_cap(fee_cap.to_bitcoin())
                 };
-                let limit =
-                    backlog.map_or(CheckpointLimit::Head, |it| select_limit(&context, &it, tip));
+                let limit = select_limit(&context, backlog, tip).await;
                 expedited.0.iter().for_each(|(_, post)| post.raise_fee_cap(fee_cap.to_bitcoin()));
                 expedited.post_checkpoint(&context, &start, limit, build_post).await?;
             }
@@ -141,15 +139,28 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
 
 /// After an outage, receipts resume once the overdue operations have settled. A checkpoint settles
 /// only as a whole, and the imports of three days take 50 heights, so such a backlog is divided.
-fn select_limit(context: &Context, backlog: &Backlog, tip: BaseHeight) -> CheckpointLimit {
-    let (parameters, view) = (&context.genesis.parameters, context.settlement.get_view());
-    let is_long = tip.count_blocks_since(backlog.oldest_height) > parameters.inclusion_timeout;
-    match is_long && schedule::find_unsealed_height(&view.records, parameters).is_some() {
-        true => CheckpointLimit::BaseHeight(
-            backlog.oldest_height.add_blocks(parameters.availability_window),
-        ),
-        false => CheckpointLimit::Head,
+///
+/// A quorum can falsify the heights by which it is divided, so a watcher's first part is its whole
+/// custody log.
+async fn select_limit(
+    context: &Context,
+    backlog: Option<Backlog>,
+    tip: BaseHeight,
+) -> CheckpointLimit {
+    let parameters = &context.genesis.parameters;
+    let is_long = |backlog: &Backlog| {
+        let records = &context.settlement.get_view().records;
+        tip.count_blocks_since(backlog.oldest_height) > parameters.inclusion_timeout
+            && schedule::find_unsealed_height(records, parameters).is_some()
+    };
+    let Some(backlog) = backlog.filter(is_long) else { return CheckpointLimit::Head };
+    if context.kind == NodeKind::Watcher
+        && let custody_count = context.replica.fetch_custody_count().await
+        && custody_count > backlog.start_count
+    {
+        return CheckpointLimit::SegmentCount(custody_count);
     }
+    CheckpointLimit::BaseHeight(backlog.oldest_height.add_blocks(parameters.availability_window))
 }
 
 /// Also returns the operators, or none if there is no backlog.

@@ -1,8 +1,8 @@
 //! Names and posts the prefixes that [`PrefixPlanner`] selects.
 
 use tovana_broadcaster::{Class, Post};
-use tovana_guard::settlement::prefix::{PrefixPlanner, count_posted_segments};
-use tovana_guard::settlement::{Duty, SettledView, post_prefix_data};
+use tovana_guard::settlement::prefix::{DataStatus, PrefixPlanner, count_posted_segments};
+use tovana_guard::settlement::{Duty, SettledView, is_in_replica, post_prefix_data};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
 use tovana_protocol::base::{Prefix, Tag};
@@ -39,11 +39,14 @@ pub(super) async fn post_prefixes(context: Context) -> anyhow::Result<()> {
 }
 
 fn has_demand(view: &SettledView) -> bool {
-    (view.list_pending_checkpoints())
-        .any(|checkpoint| matches!(checkpoint.availability, Availability::Demanded { .. }))
+    view.list_pending_checkpoints().any(|checkpoint| is_demanded(&checkpoint))
 }
 
-pub(super) fn list_tasks(
+fn is_demanded(checkpoint: &CheckpointRecord) -> bool {
+    matches!(checkpoint.availability, Availability::Demanded { .. })
+}
+
+pub(super) async fn list_tasks(
     context: &Context,
     view: &SettledView,
     custody_count: u64,
@@ -58,17 +61,20 @@ pub(super) fn list_tasks(
         has_live_quorum: context.replica.get_status().is_current,
     };
     let own_count = context.replica.get_status().log.segment_count;
-    let plan_task = |checkpoint: CheckpointRecord| {
-        let (parameters, data) = (&context.genesis.parameters, &context.settlement.data);
-        let is_stored = data.is_stored(&checkpoint);
-        let max_count =
-            planner.select_max_count(&view.records, parameters, &checkpoint, is_stored)?;
-        Some((checkpoint, max_count))
-    };
-    (view.list_pending_checkpoints())
+    let demanded: Vec<_> = (view.list_pending_checkpoints())
         .take_while(|checkpoint| checkpoint.get_segment_range().start < own_count)
-        .filter_map(plan_task)
-        .collect()
+        .filter(is_demanded)
+        .collect();
+    let (parameters, mut tasks) = (&context.genesis.parameters, Vec::new());
+    for checkpoint in demanded {
+        let status = DataStatus {
+            is_stored: context.settlement.data.is_stored(&checkpoint),
+            is_in_replica: is_in_replica(context, &checkpoint).await,
+        };
+        let max_count = planner.select_max_count(&view.records, parameters, &checkpoint, status);
+        tasks.extend(max_count.map(|max_count| (checkpoint, max_count)));
+    }
+    tasks
 }
 
 /// Returns the longest header of the replica's log that `task` allows.
@@ -101,7 +107,7 @@ async fn list_current_tasks(
     view: &SettledView,
 ) -> anyhow::Result<Vec<PrefixTask>> {
     let custody_log = context.replica.call(&GetCustodyLog {}).await?;
-    Ok(list_tasks(context, view, custody_log.map_or(0, |log| log.segment_count)))
+    Ok(list_tasks(context, view, custody_log.map_or(0, |log| log.segment_count)).await)
 }
 
 /// Also returns the `max_count` of the prefix's task.

@@ -16,7 +16,8 @@ use tovana_settlement::Records;
 use tovana_storage::Table;
 
 use super::prefix::{fetch_prefix, is_acceptable, list_tasks};
-use super::takeover::has_admissible_backlog;
+use super::takeover::has_admissible_checkpoint;
+use super::{fetch_backlog, select_limit};
 use crate::Context;
 use crate::link::messages::{FindConflict, GetCustodyLog};
 
@@ -116,11 +117,11 @@ async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow:
 /// Settlement ignores the seal of a standing watcher, and of an operator that has no seat.
 fn check_seat(context: &Context, view: &SettledView) -> Result<(), SealDelay> {
     let address = context.keys.get_address();
-    let is_elected = || {
-        let committee = view.ledger.get_elected_committee(view.progress.forced_height);
-        committee.is_some_and(|committee| committee.get_operators().contains(&address))
+    let is_seated = || {
+        let roster = view.ledger.get_roster(view.progress.forced_height);
+        roster.is_some_and(|roster| roster.operators.contains(&address))
     };
-    let can_seal = schedule::has_free_demands(&view.records, &address) || is_elected();
+    let can_seal = schedule::has_free_demands(&view.records, &address) || is_seated();
     can_seal.then_some(()).ok_or(SealDelay::NotAWatcher)
 }
 
@@ -161,16 +162,22 @@ async fn has_fault_proof(
     {
         return Ok(true);
     }
-    if schedule::get_admitted_position(&view.records).log.get_leaf_count() < custody_count {
-        return Ok(!has_admissible_backlog(context, view).await?);
+    let admitted = schedule::get_admitted_position(&view.records);
+    if admitted.log.get_leaf_count() < custody_count {
+        // Any header may be false, so this checks the one that the node posts.
+        let (backlog, _) = fetch_backlog(context, &admitted).await?;
+        let limit = select_limit(context, backlog, context.base.get_tip_height()).await;
+        return Ok(!has_admissible_checkpoint(context, view, limit).await?);
     }
-    let tasks = list_tasks(context, view, custody_count);
+    let tasks = list_tasks(context, view, custody_count).await;
     let Some(task) = tasks.iter().find(|(_, max_count)| *max_count == custody_count) else {
         return Ok(false);
     };
     // A shorter prefix ends an epoch, past which the demanded checkpoint's committee has certified.
+    // That committee may have been elected again, so a checkpoint whose data is served is no proof.
+    let is_withheld = !context.settlement.data.is_stored(&task.0);
     Ok(fetch_prefix(context, task).await?.is_some_and(|prefix| {
-        prefix.checkpoint.certified_header.header.segment_count < custody_count
+        (is_withheld && prefix.checkpoint.certified_header.header.segment_count < custody_count)
             || !is_acceptable(view, &prefix)
     }))
 }

@@ -103,8 +103,17 @@ pub(crate) async fn has_admissible_backlog(
     context: &Context,
     view: &SettledView,
 ) -> anyhow::Result<bool> {
+    has_admissible_checkpoint(context, view, CheckpointLimit::Head).await
+}
+
+/// Whether the schedule would admit the replica's checkpoint that ends at `limit`.
+pub(super) async fn has_admissible_checkpoint(
+    context: &Context,
+    view: &SettledView,
+    limit: CheckpointLimit,
+) -> anyhow::Result<bool> {
     let start = schedule::get_admitted_position(&view.records);
-    let checkpoint = super::fetch_checkpoint(context, start, CheckpointLimit::Head).await?;
+    let checkpoint = super::fetch_checkpoint(context, start, limit).await?;
     let tip = context.base.get_tip_height();
     Ok(checkpoint.is_some_and(|it| is_admissible(&view.records, &view.ledger, tip, it)))
 }

@@ -15,8 +15,8 @@ use tovana_protocol::{Operation, Receipt};
 use tovana_transport::link::{LinkClient, LinkRequest};
 
 use super::messages::{
-    CheckArchive, ExecuteOperation, GetHead, GetHeadVaults, ReadSegments, ReplicaStatus,
-    SubmitOperation,
+    CheckArchive, ExecuteOperation, GetCustodyLog, GetHead, GetHeadVaults, ReadSegments,
+    ReplicaStatus, SubmitOperation,
 };
 
 /// About a minute. It counts calls and not time, so that a pause of the whole node is no hang.
@@ -169,6 +169,13 @@ impl SideChain for ReplicaHandle {
 
     fn wait_for_head(&self) -> BoxFuture<'_, ()> {
         self.wait_for_state(|state| state.client.is_some()).map(drop).boxed()
+    }
+
+    fn fetch_custody_count(&self) -> BoxFuture<'_, u64> {
+        async move {
+            self.call(&GetCustodyLog {}).await.ok().flatten().map_or(0, |log| log.segment_count)
+        }
+        .boxed()
     }
 }
 

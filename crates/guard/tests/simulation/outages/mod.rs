@@ -59,10 +59,14 @@ fn run_total_outage(mut random: Random, coverage: &Coverage, omission: Option<Om
     coverage.record_case_if(world.get_height() > exit_height.add_blocks(timeout), "late seal");
 }
 
-/// The quorum censors an exit and keeps certifying blocks. The watcher is away once.
 fn run_faulty_quorum(mut random: Random, coverage: &Coverage, omission: Option<Omission>) {
     let attacks = [Attack::Withhold, Attack::Withhold, Attack::Fork, Attack::Overstate];
     let attack = attacks[random.random_range(0..attacks.len())];
+    run_attack(random, coverage, omission, attack);
+}
+
+/// The quorum censors an exit and keeps certifying blocks. The watcher is away once.
+fn run_attack(mut random: Random, coverage: &Coverage, omission: Option<Omission>, attack: Attack) {
     let (mut world, mut watcher) = (World::new(Some(attack)), Watcher::new(omission));
     let (timeout, absence_blocks) =
         (world.parameters.inclusion_timeout, world.parameters.challenge_window);
@@ -95,7 +99,8 @@ fn run_faulty_quorum(mut random: Random, coverage: &Coverage, omission: Option<O
         world.mine_block(height + 1 == exit_height.0, height >= attack_height);
     }
     let has_settled = world.count_settled_segments() >= watcher.custody_count;
-    assert!(has_settled || attack != Attack::Withhold, "forced progress overtakes the custody");
+    let has_true_headers = matches!(attack, Attack::Withhold | Attack::ServeGuardOnly);
+    assert!(has_settled || !has_true_headers, "forced progress overtakes the custody");
     coverage.record_case_if(!has_settled && !has_faulty_watcher, "proof of a fault");
     coverage.record_case_if(world.has_prefix_post, "prefix");
 }
@@ -110,6 +115,22 @@ fn no_outage_reorders_a_receipt() {
 fn no_quorum_delays_an_exit() {
     let cases = ["proof of a fault", "prefix"];
     run_schedules(32..=48, &cases, |random, coverage| run_faulty_quorum(random, coverage, None));
+}
+
+/// Checks that no schedule of `attack` delays an exit, and that one does without `rule`.
+fn check_rule_defeats_attack(rule: Omission, attack: Attack) {
+    run_schedules(8..=12, &[], |random, coverage| run_attack(random, coverage, None, attack));
+    expect_failure(8, |random, coverage| run_attack(random, coverage, Some(rule), attack));
+}
+
+#[test]
+fn checkpoint_that_only_the_guard_can_download_delays_no_exit() {
+    check_rule_defeats_attack(Omission::ReplicaCheck, Attack::ServeGuardOnly);
+}
+
+#[test]
+fn overstated_checkpoint_of_the_custody_log_delays_no_exit() {
+    check_rule_defeats_attack(Omission::CustodyPosting, Attack::OverstateCustody);
 }
 
 /// Each seed is the first that fails without its rule.

@@ -1,12 +1,12 @@
 //! The honest watcher. One step a block replaces the tasks around its state machines.
 
-use tovana_guard::settlement::Duty;
-use tovana_guard::settlement::prefix::{PrefixPlanner, count_posted_segments};
+use tovana_guard::settlement::prefix::{DataStatus, PrefixPlanner, count_posted_segments};
 use tovana_guard::settlement::sealing::{CustodyReport, Sealer, SealerRecord};
+use tovana_guard::settlement::{Duty, needs_urgent_posting};
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
 use tovana_ledger::testkit::Actor;
-use tovana_protocol::base::{Tag, WatcherDemand};
-use tovana_protocol::{Committee, NetworkId};
+use tovana_protocol::Committee;
+use tovana_protocol::base::Tag;
 use tovana_replica::check_custody_limits;
 use tovana_settlement::LogId;
 use tovana_state::Tree;
@@ -20,9 +20,11 @@ const DEMAND_DELAY_BLOCKS: u32 = 120;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Omission {
     CustodyLimits,
+    CustodyPosting,
     CustodyWait,
     FaultProof,
     Prefix,
+    ReplicaCheck,
     Uptime,
 }
 
@@ -73,7 +75,14 @@ impl Watcher {
             }
         }
         self.sealer = Some(sealer);
-        world.post_log(held_count);
+        world.custody_count = self.custody_count;
+        // A quorum can make the rounds of stripes last until the void, so only urgent posts count.
+        let custody_count =
+            self.custody_count * u64::from(self.applies_rule(Omission::CustodyPosting));
+        let parameters = world.parameters.clone();
+        world.post_log(held_count, |it| {
+            needs_urgent_posting(&state, &parameters, it, custody_count)
+        });
         for checkpoint in &pending {
             self.handle_checkpoint(world, &state, checkpoint, held_count, has_quorum);
         }
@@ -126,21 +135,20 @@ impl Watcher {
         held_count: u64,
         has_live_quorum: bool,
     ) {
-        let is_stored =
-            world.is_in_log(checkpoint, held_count) || world.fork_root == Some(checkpoint.log_root);
+        let is_in_replica = world.is_in_log(checkpoint, held_count);
+        let is_stored = is_in_replica || world.fork_root == Some(checkpoint.log_root);
         let demand_height = checkpoint.height.add_blocks(DEMAND_DELAY_BLOCKS);
         if !is_stored
             && checkpoint.availability == Availability::NotDemanded
             && world.get_height() >= demand_height
         {
-            // The world verifies no signature.
-            let (index, key) = (checkpoint.index, WATCHER.derive_key());
-            let demand = WatcherDemand::sign(&NetworkId([0; 32]), &key, index, index);
-            world.post_tags([Tag::WatcherDemand(demand)]);
+            world.post_demand(checkpoint.index..=checkpoint.index);
         }
         let duty = Duty::new(&Committee::from_iter([]), &WATCHER.get_address());
         let planner = PrefixPlanner { duty, custody_count: self.custody_count, has_live_quorum };
-        let count = planner.select_max_count(state, &world.parameters, checkpoint, is_stored);
+        let is_in_replica = is_in_replica || !self.applies_rule(Omission::ReplicaCheck);
+        let status = DataStatus { is_stored, is_in_replica };
+        let count = planner.select_max_count(state, &world.parameters, checkpoint, status);
         if let Some(count) = count.map(|max_count| max_count.min(held_count))
             && count > count_posted_segments(state, checkpoint)
             && self.applies_rule(Omission::Prefix)

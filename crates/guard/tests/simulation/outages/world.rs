@@ -1,10 +1,11 @@
 //! The base ledger with its schedule, the certified log, and the operators.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use tovana_ledger::schedule::{self, Availability, BlockContext, CheckpointRecord, Mode, Quorum};
 use tovana_ledger::testkit::{Actor, TestNetwork};
-use tovana_protocol::base::{Seal, Tag, Transaction};
+use tovana_protocol::base::{Seal, Tag, Transaction, WatcherDemand};
 use tovana_protocol::{BaseHeight, Digest, Era, NetworkId, Parameters, Segment};
 use tovana_state::Tree;
 
@@ -22,6 +23,10 @@ pub enum Attack {
     Fork,
     /// The next block, with a size that no later header exceeds.
     Overstate,
+    /// As `Withhold`, but the guard can download the data. The attacker demands it.
+    ServeGuardOnly,
+    /// The watcher's custody log, with a size that no single node could post. The attacker demands it.
+    OverstateCustody,
 }
 
 pub struct World {
@@ -35,6 +40,8 @@ pub struct World {
     attack: Option<Attack>,
     /// The root of the one log besides the real one whose data is served.
     pub fork_root: Option<Digest>,
+    /// The segment count of the watcher's last custody statement.
+    pub custody_count: u64,
     mempool: Vec<Tag>,
     pub has_prefix_post: bool,
 }
@@ -53,6 +60,7 @@ impl World {
             genesis_quorum: quorum,
             attack,
             fork_root: None,
+            custody_count: 0,
             mempool: Vec::new(),
             has_prefix_post: false,
         }
@@ -111,8 +119,9 @@ impl World {
         self.mempool.push(Tag::Seal(Seal::sign(&self.network_id, &key, sealed_height)));
     }
 
-    /// Checkpoints the first `held_count` segments, and posts those of them that are demanded.
-    pub fn post_log(&mut self, held_count: u64) {
+    /// Checkpoints the first `held_count` segments, and posts each demanded checkpoint of them
+    /// for which `should_post` holds.
+    pub fn post_log(&mut self, held_count: u64, should_post: impl Fn(&CheckpointRecord) -> bool) {
         let admitted = schedule::get_admitted_position(self.get_tip_state()).log;
         let start = admitted.get_leaf_count();
         if start < held_count
@@ -126,6 +135,7 @@ impl World {
         {
             if matches!(checkpoint.availability, Availability::Demanded { .. })
                 && self.is_in_log(&checkpoint, held_count)
+                && should_post(&checkpoint)
             {
                 let posts = (self.get_quorum(checkpoint.segment_count))
                     .build_posts(checkpoint.index, checkpoint.get_segment_range());
@@ -134,13 +144,20 @@ impl World {
         }
     }
 
+    /// Demands the pending checkpoints in `indexes`. The world verifies no signature.
+    pub fn post_demand(&mut self, indexes: RangeInclusive<u64>) {
+        let (key, (first, last)) = (Actor::Watcher(0).derive_key(), indexes.into_inner());
+        let demand = WatcherDemand::sign(&self.network_id, &key, first, last);
+        self.mempool.push(Tag::WatcherDemand(demand));
+    }
+
     /// Keeps every waiting checkpoint, prefix and data post out of the next block.
     pub fn drop_log_posts(&mut self) {
         self.mempool.retain(|tag| matches!(tag, Tag::Seal(_) | Tag::WatcherDemand(_)));
     }
 
     pub fn run_operators(&mut self) {
-        self.post_log(self.count_segments());
+        self.post_log(self.count_segments(), |_| true);
     }
 
     pub fn observe_tag(&self, state: &mut Tree, height: BaseHeight, tag: &Tag) -> bool {
@@ -156,6 +173,9 @@ impl World {
         let attack = self.attack.filter(|_| is_attacked);
         let mut tags =
             Vec::from_iter(attack.and_then(|attack| self.forge_checkpoint(&state, attack)));
+        if matches!(attack, Some(Attack::ServeGuardOnly | Attack::OverstateCustody)) {
+            self.post_demand(0..=u64::MAX);
+        }
         if !tags.is_empty() {
             self.mempool.retain(|tag| !matches!(tag, Tag::Checkpoint(_)));
         }
@@ -172,26 +192,35 @@ impl World {
 
     fn forge_checkpoint(&mut self, state: &Tree, attack: Attack) -> Option<Tag> {
         let start = schedule::get_admitted_position(state).log.get_leaf_count();
-        if start >= self.count_segments() {
+        let end = match attack {
+            Attack::OverstateCustody => self.custody_count,
+            _ => self.count_segments(),
+        };
+        if start >= end {
             return None;
         }
         let filler = Segment::Operations(vec![vec![0]]);
         let mut quorum = match attack {
-            Attack::WithholdLast | Attack::Withhold => self.get_quorum(self.count_segments()),
             Attack::Fork => self.get_quorum(start),
             Attack::Overstate => self.get_quorum(start + 1),
+            _ => self.get_quorum(end),
         }
         .clone();
         match attack {
             Attack::WithholdLast => {}
-            Attack::Withhold => {
-                (0..WITHHELD_COUNT).for_each(|_| quorum.append_segment(filler.clone()))
+            Attack::Withhold | Attack::ServeGuardOnly => {
+                (0..WITHHELD_COUNT).for_each(|_| quorum.append_segment(filler.clone()));
+                self.fork_root =
+                    (attack == Attack::ServeGuardOnly).then_some(quorum.header.log_root);
             }
             Attack::Fork => {
                 quorum.append_segment(filler);
                 self.fork_root = Some(quorum.header.log_root);
             }
             Attack::Overstate => quorum.header.byte_count += 1_000_000,
+            Attack::OverstateCustody => {
+                quorum.header.byte_count += self.parameters.get_max_solo_posted_bytes();
+            }
         }
         // After these two, no header of the real log can settle.
         self.attack.take_if(|attack| matches!(attack, Attack::Fork | Attack::Overstate));
