@@ -43,3 +43,17 @@ keeping up and refusing.
 I expected a long purge delay to remove the remaining page faults. That run was the worst, but its
 slowest machine also lost 73% of a core to steal time against 15%, so it shows only that there is no
 large gain for its 100 MiB.
+
+## A short purge delay
+
+With no purge delay, each small batch of signatures takes page faults for its tables. Faults and `madvise` were 5% of a replica's samples at 3,000 transfers a second, and 20% at 15,000.
+Four devnets ran side by side, once each, with 4 operators, 2,000,000 accounts and 3,000 transfers a second for 40 s:
+
+| Replica's setting | Faults a second | CPU, s | p50, ms | Peak, MiB |
+|---|---|---|---|---|
+| No delay; two builds | 17,660; 17,567 | 19.3; 19.8 | 68; 70 | 310; 314 |
+| 25 ms | 1,016 | 18.4 | 56 | 376 |
+| 25 ms, and purges from 64 KiB in place of 2 MiB | 1,589 | 18.5 | 56 | 347 |
+
+The last row looked right. But [under overload](overload.md#a-network-that-is-short-of-processors) a replica then peaked at 2.1 to 2.4 GiB in two runs, against 1.3 in two, and kept that memory afterwards.
+The gain in CPU time is 5%, so the delay stays 0. A forced collection once a second might keep both, and was not tried.

@@ -65,3 +65,9 @@ Shards remain for a large block that was not spread, and for a leader that gets 
   of 316 ms. I did not repeat 130,000.
 - **A small manifest could name 512 MiB**, by repeating a range of one large batch. A review found it,
   and each part is now charged before it is copied.
+
+## A pause is no high rate
+
+Spreading started when the log grew by the threshold's rate within 250 ms. The backlog of a pause of one second at 3,000 transfers a second does that. With 40 operators on one machine, the verification of
+small spread batches then rose from 3% to 11% of the replicas' samples, just when they had to catch up. The meter is now a leaky bucket that holds 2 s of the threshold's rate, and a receiver collects spread operations for up
+to 20 ms, until it has 384. Neither change was timed alone.

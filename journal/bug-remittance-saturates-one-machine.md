@@ -33,4 +33,16 @@ The whole scenario ran alternately on an idle 32-core machine, with `c4f46e39` i
 | 61873 | `da0531d1` | 395 | 4,424 | 10,527 | 20 |
 
 The first run lost 44 s to the host, and the others under 6. So on a saturated machine the new code is slower, although it is faster across emulated regions. No change was timed alone, and the cause is not established.
-One guess is that a starved watcher is over 100 ms late, so that all 40 operators sign custody too. A Payout has 2 or 3 blocks of slack where it had 9, so a receipt or checkpoint that is seconds late now misses the tenth block.
+A Payout has 2 or 3 blocks of slack where it had 9, so a receipt or checkpoint that is seconds late now misses the tenth block.
+
+## The cause of the late withdrawals
+
+My guess was that a starved watcher made all 40 operators sign custody. A timeline of seed 61872 refuted it: for 40 s the nodes used 21 to 24 cores, p99 was under 500 ms, and almost no receipt needed the operators.
+All 20 forced exits began at 47 to 50 s. That is when the first checkpoints settle early, and all 40 guards execute them at once. Execution rose from 13% to 43% of the guards' samples.
+
+The burst is short, but three mechanisms turned it into 10 s with a p99 of 6 s. Leaders lost their terms although all were equally slow, the backlog [started spreading](batch-spreading.md#a-pause-is-no-high-rate),
+and late statements [started the operators' custody](custody.md#the-delay-before-the-operators-are-asked). Each has since been changed.
+
+In the first 40 s, a replica's samples were: copying, hashing and freeing the tree 21%, the consensus engine with its votes and sockets 25%, transfers' signatures 12%, both executions 10%, parking threads 6%, HTTP 6%, and page faults 5%.
+A guard's were: transfers' signatures 23%, channel setups 21%, certificates 15%, and presigning 7%. Half of the certificates were the same six checkpoints, verified again at each tip; they are now cached.
+No single cost is large enough to reach the goal of 12 cores.

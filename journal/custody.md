@@ -80,6 +80,12 @@ peer to download from, it then never caught up while the chain ran. It now tries
 The first design also had the watcher's guard store the block before the signature. That puts a second process and a second sync on every receipt, and protects only against the loss of the replica's
 store in the minutes before the next checkpoint, together with the loss of all operators. It was not built.
 
+## The delay before the operators are asked
+
+It was 100 ms at first. With 40 operators in three regions, the watcher's signature reached the farthest region 88 ms after the commit at the median, so the operators signed 74% of that region's receipts although
+nothing had failed. Their streams, syncs and signatures took about a seventh of a replica's samples, and stayed on for 10 s after each late block. On a busy machine that made the watcher later still.
+The delay is now 200 ms, and the streams close after 2 s. In [the next runs](time-of-a-remittance.md) the operators signed at most 5% of a region's receipts. The cost is up to 100 ms more behind a slow watcher, which was not timed.
+
 ## What remains
 
 - If every honest signer is lost for good, so is the receipt. With the watcher down, that takes the loss of at least 14 honest operators.

@@ -73,3 +73,31 @@ from one sender, 7 operators executed about 110,000 and fell 1 to 4 s behind.
 I tried counting every operation whose earlier nonces were all in the mempool. The drain then took 27 s
 after a restart and 19 s after a pause, and 8,823 transfers were shed. Those were single runs on other
 machines, but recovery matters more than one sender's excess, so I dropped the change.
+
+## A network that is short of processors
+
+The runs above gave each operator 8 cores. Two later ones did not, and both collapsed:
+
+- 40 operators on 12 machines in three regions, offered 15,000 transfers a second: 57,524 of 301,000 timed out, and only 21,017 were refused ([the run](time-of-a-remittance.md)).
+- 4 operators and a watcher on 4 cores, which execute about 11,500 a second, offered 60,000 for 30 s by three generators.
+
+A profile and the mempools' sizes showed three causes.
+
+1. **Congestion was detected only by commits.** Admission took the processors first, so no block came, and each mempool reached 131,072 operations: 12 s of work.
+2. **The congestion limit did not bound the queue.** Operations older than 2 s did not count against it, so each node admitted 2,048 more every 2 s. With 40 nodes that is 40,000 a second, whatever the capacity.
+   The exception was meant for operations behind nonce gaps, which have had a count of their own since.
+3. **A small request was verified on an async thread, by itself, and without a limit.** Retries and the generator's fillers are such requests. They were 23% of all samples, and `/v1/status` waited behind them.
+
+Each row is one run of the second setting, with a release build, on a machine whose other cores were busy.
+
+| Build | Acknowledged in time, a second | 5 s intervals with no execution | Seconds until receipts were normal | A replica's peak, MiB |
+|---|---|---|---|---|
+| `bc3bf1ad` | 716 | 4 | 45 | 1,264 |
+| Small requests share a queue and a batch | 817 | 4 | 60 | 1,350 |
+| The same, with [a purge delay](allocator.md#a-short-purge-delay) | 390 | 2 | 60 | 2,424 |
+| That, and the limit falls without commits, counts old operations, and reaches 256 after 3 s | 2,659 | 0 | 80 | 2,139 |
+
+The queue alone gained nothing here that one run can show, although it cut the small requests' share of the samples to 5%. The last row without the purge delay is what was kept; it was measured only with 40 operators, where no transfer timed out.
+
+**This does not meet the goal of keeping 80% of the capacity.** Most transfers still time out in the small setting, and its recovery took longer. After a refusal, a busy sender's later operations wait behind a nonce gap. Each node keeps up to 32,768 of those,
+clients send them to other nodes after 1.5 s, and each owner sends them again to every new leader. The mempools held 80,000 to 120,000 operations while 3,000 a second executed. The next step is to forward no operation whose gap is older than a term.
