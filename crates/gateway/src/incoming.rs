@@ -103,8 +103,6 @@ impl Gateway {
         let accounts = entries.iter().filter(|_| scope == Scope::Customers);
         let customer_ids =
             self.store.find_customers(accounts.map(|it| it.change.account).collect()).await?;
-        let senders = entries.iter().filter(|_| scope == Scope::Account).filter_map(get_sender);
-        let link_ids = self.store.find_links(senders.collect()).await?;
         let transfer_fee = self.get_client().get_rules().get_fees().transfer_fee;
         let (mut events, mut balances) = (Vec::new(), Vec::new());
         for entry in entries {
@@ -119,7 +117,7 @@ impl Gateway {
             // A sweep and a cancelled link only return the company's own money.
             if let Some(sender) = get_sender(&entry)
                 && !self.is_sweep(&entry)
-                && !link_ids.contains_key(&sender)
+                && !self.engine.is_link_cancellation(sender, &entry.cause.reference)
             {
                 let payment = IncomingPayment {
                     customer_id,

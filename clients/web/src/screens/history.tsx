@@ -136,12 +136,14 @@ function describeEntry(entry: StatementEntry): {
     return { title: labels.entryKinds[kind] ?? labels.otherEntry, note: reference, change };
   }
   if (counterparty === entry.account) return { title: labels.ownTransfer, note: "", change };
-  const linkTitles = new Map([
-    ["collects a payment link", labels.linkCollectedEntry],
-    ["cancels a payment link", labels.linkCancelledEntry],
-  ]);
+  const linkTitles: [RegExp, string][] = [
+    [/^collects a payment link$/, labels.linkCollectedEntry],
+    [/^cancels a payment link [0-9a-f]{16}$/, labels.linkCancelledEntry],
+  ];
   const linkTitle =
-    change > 0n ? linkTitles.get(reference) : findLinkAmount(reference) && labels.link;
+    change > 0n
+      ? linkTitles.find(([pattern]) => pattern.test(reference))?.[1]
+      : findLinkAmount(reference) && labels.link;
   if (linkTitle) return { title: linkTitle, note: "", change };
   return { title: formatParty(counterparty), note: reference, change, party: counterparty };
 }

@@ -272,6 +272,27 @@ async fn gateway_pays_each_identifier_once_and_reports_each_payment_through_faul
         incoming,
         [(1_001, None), (1_002, Some("early")), (1_003, None), (1_004, Some("late"))]
     );
+
+    // A copy that never held a link does not take its refund for income.
+    assert_eq!(put_value(gateway, "/v1/links/gift", json!({ "amount": 6_000 })).await.0, 200);
+    let is_funded = async || {
+        Ok(put_value(gateway, "/v1/links/gift", json!({ "amount": 6_000 })).await.1["link"]
+            .is_string())
+    };
+    wait_until("the link is funded", TIMEOUT, is_funded).await.unwrap();
+    call(gateway, Gateway::SPENDING_TOKEN, Method::POST, "/v1/links/gift/cancel", Value::Null)
+        .await;
+    wait_for_state(gateway, "/v1/links/gift", "failed").await;
+    company.send_incoming(account, 1_005).await;
+    let third = &company.create_gateway("third").await;
+    let list_amounts = async || {
+        let page = get_value(third, "/v1/events").await;
+        let events = page["items"].as_array().unwrap().iter();
+        Vec::from_iter(events.map(|event| event["data"]["amount"].as_u64().unwrap()))
+    };
+    let is_current = async || Ok(list_amounts().await.contains(&1_005));
+    wait_until("the copy has read the statement", TIMEOUT, is_current).await.unwrap();
+    assert_eq!(list_amounts().await, [1_001, 1_003, 1_005]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

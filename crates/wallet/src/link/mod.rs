@@ -25,7 +25,8 @@ use crate::{
 /// The link's amount follows it, so that a restored wallet can derive the link under any fees.
 const FUNDING_REFERENCE: &str = "payment link of ";
 const COLLECTION_REFERENCE: &str = "collects a payment link";
-const CANCELLATION_REFERENCE: &str = "cancels a payment link";
+/// A tag follows it, which only the link's creator can compute.
+const CANCELLATION_REFERENCE: &str = "cancels a payment link ";
 const EXIT_KEY: &str = "payment link";
 
 #[derive(Clone, Debug, Default)]
@@ -147,6 +148,17 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         Ok(statuses)
     }
 
+    /// Whether a transfer from `sender` with `reference` returns a link of this account. It needs no
+    /// store, and no other sender can pass its payment off as one.
+    pub fn is_link_cancellation(&self, sender: Address, reference: &str) -> bool {
+        reference == self.format_cancellation_reference(sender)
+    }
+
+    fn format_cancellation_reference(&self, link_address: Address) -> String {
+        let tag = self.signer.derive_secret("payment link cancellation", &link_address.0);
+        format!("{CANCELLATION_REFERENCE}{}", hex::encode(&tag[..8]))
+    }
+
     /// Moves the link's amount to this account, which need not exist. It is safe to repeat.
     pub async fn collect_link(&self, link: &Link) -> Result<LinkReport, Error> {
         self.spend_link(link, LinkState::Collected { recipient: Some(self.address) }).await
@@ -223,15 +235,11 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
                 let (amount, reference) = match target {
                     LinkState::Cancelled => (
                         account.balance.saturating_sub(call.compute_fee(1, 0)),
-                        CANCELLATION_REFERENCE,
+                        self.format_cancellation_reference(link.get_address()),
                     ),
-                    _ => (link.get_amount(), COLLECTION_REFERENCE),
+                    _ => (link.get_amount(), COLLECTION_REFERENCE.to_owned()),
                 };
-                let terms = Terms {
-                    payee: Payee::Account(self.address),
-                    amount,
-                    reference: reference.into(),
-                };
+                let terms = Terms { payee: Payee::Account(self.address), amount, reference };
                 let action =
                     build_transfer(&terms, Some(PaymentIdentity::Salt(call.generate_salt())));
                 let entropy = call.transport.generate_entropy();
@@ -311,7 +319,7 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         let recipient = transfer.map(|(recipient, _)| recipient);
         let is_to_sender = recipient.is_some()
             && (recipient == Some(self.address)) == link.is_created_by(&self.signer);
-        match is_to_sender && action.get_reference() == CANCELLATION_REFERENCE {
+        match is_to_sender && action.get_reference().starts_with(CANCELLATION_REFERENCE) {
             true => LinkState::Cancelled,
             false => LinkState::Collected { recipient },
         }
