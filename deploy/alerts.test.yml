@@ -94,7 +94,7 @@ tests:
       - { series: 'tovana_unaffordable_withdrawals', values: 1x30 }
       - { series: 'tovana_node_ready', values: 0x30 }
       - { series: 'tovana_unavailable_signers', values: 1x30 }
-      - { series: 'tovana_seal_remaining_blocks', values: 15-1x30 }
+      - { series: 'tovana_seal_awaited', values: 1x30 }
       - { series: 'tovana_side_rollbacks_total', values: 0 1x29 }
       - { series: 'tovana_service_restarts_total{service="a"}', values: 0+1x30 }
       - { series: 'tovana_replica_service_restarts_total{service="b"}', values: 0+1x30 }

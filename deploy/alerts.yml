@@ -93,7 +93,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Settlement imports base blocks without the operators" }
       - alert: TovanaSealAwaited
-        expr: tovana_seal_remaining_blocks
+        expr: tovana_seal_awaited == 1
         for: 30m
         labels: { severity: page }
         annotations: { summary: "Exits wait for a watcher's seal; `tovana status` has the reason" }

@@ -40,6 +40,7 @@ fn build_status_gauges(context: &Context) -> Registry {
             status.settlement_lag_blocks.into(),
         ),
         ("unsettled_data_percent", "Of the limit for receipts", status.unsettled_data_percent),
+        ("seal_awaited", "1 while exits wait for a seal", status.awaited_seal.is_some().into()),
         ("base_fee_rate", "The fee per slot that wins the next block", status.base_fee_rate),
         ("base_balance", "Base coins for payouts and fees", status.base_balance.0),
         ("spare_coins", "Base coins that no duty needs", status.spare_coins.0),
