@@ -84,7 +84,7 @@ store in the minutes before the next checkpoint, together with the loss of all o
 
 It was 100 ms at first. With 40 operators in three regions, the watcher's signature reached the farthest region 88 ms after the commit at the median, so the operators signed 74% of that region's receipts although
 nothing had failed. Their streams, syncs and signatures took about a seventh of a replica's samples, and stayed on for 10 s after each late block. On a busy machine that made the watcher later still.
-The delay is now 200 ms, and the streams close after 2 s. In [the next runs](time-of-a-remittance.md) the operators signed at most 5% of a region's receipts. The cost is up to 100 ms more behind a slow watcher, which was not timed.
+The delay is now 200 ms, and the streams close after 2 s. In [the next runs](time-of-a-remittance.md) the operators signed 2 to 19% of the far region's receipts, against 45 to 57% on the same machines. The cost is up to 100 ms more behind a slow watcher, which was not timed.
 
 ## What remains
 
