@@ -23,11 +23,12 @@ pub const BLOCK: Target = Target {
     list_seeds: || vec![encode_block(&FIXTURE.network.quorum.segments)],
 };
 
-/// The input is a manifest and the batches that it names. Whatever block they give also decodes.
+/// The input is some batches, and then a manifest that names them and extends to the input's end.
+/// Whatever block they give also decodes.
 pub const MANIFEST: Target = Target {
     name: "manifest",
     check_input: |input| {
-        let Ok((manifest, batches)) = decode::<(Manifest, Vec<_>)>(input) else { return false };
+        let Ok((batches, manifest)) = decode::<(Vec<_>, Manifest)>(input) else { return false };
         let batches: Vec<_> = batches.into_iter().map(Arc::new).collect();
         let Some(block) = manifest.rebuild_block(&batches) else { return false };
         let decoded = Block::decode(block.encode()).expect("a rebuilt block does not decode");
@@ -40,7 +41,7 @@ pub const MANIFEST: Target = Target {
         // The variants are private: a segment of operations, whose one part is a range of batch 0.
         let range = (0_u8, 0_u16, 0_u16, operations.len() as u16);
         let manifest = (header, EPOCH_HEIGHT, vec![Digest::ZERO], vec![(1_u8, vec![range])]);
-        vec![encode(&(manifest, vec![operations]))]
+        vec![encode(&(vec![operations], manifest))]
     },
 };
 
