@@ -72,6 +72,8 @@ async fn cause_each_fault(era_2: Option<EraParameters>) -> Result<()> {
     expected.remove("InvalidCertifiedBlock");
     // It reads days of samples, which only deploy/alerts.test.yml has.
     expected.remove("DiskFilling");
+    // It needs gigabytes of log, so it too fires only there.
+    expected.remove("UnsettledData");
     assert_eq!(cluster.fired_alerts, expected);
     Ok(())
 }
