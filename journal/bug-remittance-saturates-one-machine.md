@@ -46,3 +46,16 @@ and late statements [started the operators' custody](custody.md#the-delay-before
 In the first 40 s, a replica's samples were: copying, hashing and freeing the tree 21%, the consensus engine with its votes and sockets 25%, transfers' signatures 12%, both executions 10%, parking threads 6%, HTTP 6%, and page faults 5%.
 A guard's were: transfers' signatures 23%, channel setups 21%, certificates 15%, and presigning 7%. Half of the certificates were the same six checkpoints, verified again at each tip; they are now cached.
 No single cost is large enough to reach the goal of 12 cores.
+
+The scenario's load then ran alternately on an idle 32-core machine, and was stopped once its withdrawals had ended.
+
+| Seed | Commit | Cores | p50, ms | p99 of the first 40 s; of the last 20 s | Timeouts | Forced exits |
+|---|---|---|---|---|---|---|
+| 61871 | `bc3bf1ad` | 29.5 | 2,654 | 8,371; 7,223 | 26 | 171 |
+| 61871 | `a6d43d5b` | 27.8 | 307 | 2,689; 1,594 | 0 | 0 |
+| 61872 | `bc3bf1ad` | 28.3 | 628 | 4,808; 3,529 | 0 | 25 |
+| 61872 | `a6d43d5b` | 27.8 | 290 | 3,800; 2,213 | 0 | 2 |
+| 61873 | `bc3bf1ad` | 27.9 | 342 | 2,638; 3,197 | 0 | 0 |
+| 61873 | `a6d43d5b` | 27.7 | 331 | 3,668; 1,846 | 0 | 0 |
+
+The last 20 s improved on every seed. But this machine was saturated from the start, and its first 40 s have receipts of seconds too, which the settlement burst does not explain.
