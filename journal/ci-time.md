@@ -96,7 +96,7 @@ overlaps had started 16 or more devnets, from stages that did not know of each o
 | One nextest run has the tests of releases and alerts too. It keeps ten devnets running, of which at most five test deadlines. | 4 to 8 minutes |
 | `e2e` runs beside `tests`. Its four devnets are mostly idle. | It no longer follows them, which would cost 7 minutes |
 
-I estimated 26 to 29 minutes. A run from a clean clone took 31, beside other work of a few cores, while the host took 7 to 35% of the processors. **That misses the goal of 20.** All stages together take about 40,000 s of CPU time, which is 21 minutes of 32 cores, so no
+I estimated 26 to 29 minutes. A run from a clean clone took 31, beside other work of a few cores, while the host took 7 to 35% of the processors. The next, on an idle machine, passed in 28. **That misses the goal of 20.** All stages together take about 40,000 s of CPU time, which is 21 minutes of 32 cores, so no
 schedule reaches it. About half of a short test's CPU time is the hashing of its channels' scripts, which already uses the SHA instructions. Five
 upgrade tests take 400 to 530 s of CPU time each.
 
