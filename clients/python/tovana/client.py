@@ -139,10 +139,11 @@ class Client:
             check_text(f"recipient at index {index}", address)
         return self._native.quote_transfer_fee(addresses)
 
-    def quote_withdrawal_fee(self, withdrawal_count: int = 1) -> int:
-        """Returns the payer's fee for each of `withdrawal_count` withdrawals in one batch."""
+    def quote_withdrawal_fee(self, withdrawal_count: int = 1, *, amount: int = 0) -> int:
+        """Returns the payer's fee for each withdrawal of a batch whose mean amount is `amount`."""
+        check_integer("amount", amount)
         check_integer("withdrawal_count", withdrawal_count, 1)
-        return self._native.quote_withdrawal_fee(withdrawal_count)
+        return self._native.quote_withdrawal_fee(withdrawal_count, amount)
 
     def stream_payments(self, recipient: str, *, after: int = 0) -> PaymentStream:
         """Streams the transfers to `recipient` whose position is above `after`."""

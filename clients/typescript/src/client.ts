@@ -97,10 +97,17 @@ export class Client {
     );
   }
 
-  /** Returns the payer's fee for each of `withdrawalCount` withdrawals in one batch. */
-  quoteWithdrawalFee(withdrawalCount = 1, options: CallOptions = {}): Promise<bigint> {
+  /** Returns the payer's fee for each withdrawal of a batch whose mean amount is `amount`. */
+  quoteWithdrawalFee(
+    withdrawalCount = 1,
+    options: CallOptions & { amount?: bigint } = {},
+  ): Promise<bigint> {
     return runCall(options, (call) =>
-      this.native.quoteWithdrawalFee(checkCount("withdrawalCount", withdrawalCount), call),
+      this.native.quoteWithdrawalFee(
+        checkCount("withdrawalCount", withdrawalCount),
+        checkBigInt("amount", options.amount ?? 0n),
+        call,
+      ),
     );
   }
 

@@ -11,6 +11,7 @@ mod deposit;
 mod dispute;
 mod error;
 mod exit;
+mod host_port;
 mod ledger;
 mod network;
 #[cfg(not(target_family = "wasm"))]
@@ -32,6 +33,7 @@ pub use deposit::*;
 pub use dispute::*;
 pub use error::*;
 pub use exit::*;
+pub use host_port::{HostPort, HostPortError};
 pub use ledger::*;
 pub use network::{Currency, Devnet, Network, NodeEntry};
 #[cfg(not(target_family = "wasm"))]

@@ -1,10 +1,10 @@
 //! `network.toml`: everything that a client or a node needs to join a network.
 
-use std::net::SocketAddr;
-
 use serde::{Deserialize, Serialize};
 use tovana_keys::Keys;
 use tovana_protocol::{Address, Amount, Digest, Domain, FormatVersion, Genesis, Role, SecretKey};
+
+use crate::HostPort;
 
 /// Only `genesis` is trusted. The URLs say where to ask, and the answers are verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct NodeEntry {
     pub role: Role,
     pub api_url: String,
     /// The consensus port. Watchers have none.
-    pub p2p_address: Option<SocketAddr>,
+    pub p2p_address: Option<HostPort>,
 }
 
 /// How the web wallet shows amounts. The ledgers know only minor units.

@@ -28,7 +28,7 @@ pub fn read_passphrase_file(path: &Path) -> anyhow::Result<String> {
 }
 
 /// Skips the byte order mark that Windows editors add.
-fn parse_file<T>(
+pub fn parse_file<T>(
     path: &Path,
     parse_text: impl FnOnce(&str) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {

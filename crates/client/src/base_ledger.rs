@@ -22,8 +22,6 @@ const POLL_INTERVAL_DIVISOR: u32 = 16;
 const INTERVAL_PER_WAIT: Duration = Duration::from_micros(250);
 /// Each open request takes a connection, and a file has thousands of withdrawals.
 const MAX_CONCURRENT_POLLS: usize = 128;
-/// A low estimate, because the last Payout of a file is not full.
-const WITHDRAWALS_PER_PAYOUT: usize = 8;
 
 pub(crate) struct BaseLedger {
     client: BaseClient,
@@ -84,18 +82,6 @@ impl Client {
     /// Returns the base fee that gets one transaction into the next block.
     pub async fn quote_base_fee(&self) -> Result<Amount, ClientError> {
         self.retry_base_request(|| self.base.client.estimate_fee_rate()).await.map(Amount)
-    }
-
-    /// Returns the fee at which operators front each of `withdrawal_count` withdrawals that are made
-    /// together. They do so only if the fees in a Payout cover its base fee, which may yet rise.
-    pub async fn quote_withdrawal_fee(
-        &self,
-        withdrawal_count: usize,
-    ) -> Result<Amount, ClientError> {
-        let base_fee = self.quote_base_fee().await?.0;
-        let share_count = withdrawal_count.clamp(1, WITHDRAWALS_PER_PAYOUT) as u64;
-        let fee = Amount(base_fee.saturating_add(base_fee / 2).div_ceil(share_count));
-        Ok(fee.max(self.get_parameters().min_withdrawal_fee))
     }
 
     /// Lists the unspent outputs under `key`, those in the mempool included.

@@ -209,7 +209,7 @@ impl Client {
             let Member { address, role, .. } = status.member;
             let known = self.get_network().find_node(&address);
             let api_url = status.api_url.or_else(|| Some(known?.api_url.clone()))?;
-            let p2p_address = known.and_then(|node| node.p2p_address);
+            let p2p_address = known.and_then(|node| node.p2p_address.clone());
             status.is_active.then_some(NodeEntry { address, role, api_url, p2p_address })
         };
         let ask = |node: NodeClient| async move {

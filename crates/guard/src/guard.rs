@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use tovana_api::Network;
 use tovana_broadcaster::Broadcaster;
 use tovana_chain::{BaseClient, Follower, Keys, ToBitcoin};
-use tovana_protocol::{Address, Amount, Genesis, NetworkId};
+use tovana_protocol::{Address, Amount, BaseHeight, Genesis, NetworkId};
 use tovana_storage::{Database, Store, Table};
 use tovana_transport::Metrics;
 use tovana_transport::peer::Peers;
@@ -54,6 +54,9 @@ pub struct Config {
     /// the default is 0. Raise it only by what the operator can afford to lose. See
     /// `journal/bug-fork-takes-fronted-coins.md`.
     pub instant_fronting_limit: Amount,
+    /// The most that an operator locks in Claims to drain the vaults of unavailable signers. `None`
+    /// selects a default that suits its capital.
+    pub drain_limit: Option<Amount>,
 }
 
 impl Config {
@@ -66,6 +69,10 @@ impl Config {
             self.kind == NodeKind::Operator || self.instant_fronting_limit == Amount::ZERO,
             "instant_fronting_limit is {}, but a watcher fronts no withdrawal; remove the option",
             self.instant_fronting_limit
+        );
+        anyhow::ensure!(
+            self.kind == NodeKind::Operator || self.drain_limit.is_none(),
+            "drain_limit is set, but a watcher drains no vault; remove the option"
         );
         check_program(&self.network.genesis, &self.data_directory)?;
         check_upgraded_parameters(&self.network.genesis)?;
@@ -114,7 +121,10 @@ pub struct Shared {
     /// Held while a membership change runs, from its first check until its action is final.
     pub membership_lock: Arc<tokio::sync::Mutex<()>>,
     pub fronting_offers: FrontingOffers,
+    /// The height and the total of each Payout of this node that the settled ledger lacks.
+    pub(crate) unsettled_payouts: Mutex<Vec<(BaseHeight, Amount)>>,
     pub(crate) instant_fronting_limit: Amount,
+    pub(crate) drain_limit: Option<Amount>,
     pub(crate) side_chain: Arc<dyn SideChain>,
     pub(crate) segments: Arc<dyn SegmentSource>,
     pub settlement: SettlementHandle,
@@ -143,7 +153,7 @@ impl Guard {
 
         let peers = Peers::new(network_id, keys.identity.clone());
         for node in &network.nodes {
-            peers.insert(node.address, &node.api_url, node.p2p_address);
+            peers.insert(node.address, &node.api_url, node.p2p_address.clone());
         }
         let client = BaseClient::with_key(&network.base_url, network.genesis.base_finality_key);
         let base = Follower::start(client, &network.genesis, data_directory).await?;
@@ -159,7 +169,9 @@ impl Guard {
         let peer_store = open_peer_store(&config)?;
         import_backups(&peer_store, &config.data_directory, &network_id)?;
         let upgrader = Upgrader::open(&config, &database, &store)?;
-        let Config { kind, network, keys, data_directory, instant_fronting_limit, .. } = config;
+        let Config {
+            kind, network, keys, data_directory, instant_fronting_limit, drain_limit, ..
+        } = config;
         Ok(Self(Arc::new(Shared {
             kind,
             genesis: Arc::new(network.genesis.clone()),
@@ -186,7 +198,9 @@ impl Guard {
             segments,
             settlement,
             fronting_offers: FrontingOffers::default(),
+            unsettled_payouts: Mutex::default(),
             instant_fronting_limit,
+            drain_limit,
         })))
     }
 

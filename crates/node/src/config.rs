@@ -27,6 +27,8 @@ pub struct Config {
     pub disk_reserve_bytes: u64,
     /// See [`tovana_guard::Config::instant_fronting_limit`].
     pub instant_fronting_limit: Amount,
+    /// See [`tovana_guard::Config::drain_limit`].
+    pub drain_limit: Option<Amount>,
     /// The initial balances that genesis commits to. Unused if there are none.
     pub balances_file: PathBuf,
     /// Serves clients and peers.
@@ -47,7 +49,31 @@ impl Config {
     pub fn validate(&self) -> anyhow::Result<()> {
         read_balances_file(&self.balances_file, &self.network.genesis.allocation)?;
         self.tls_file.as_deref().map(PublicCertificate::load).transpose()?;
+        self.check_listen_addresses()?;
+        self.tuning.validate().map_err(anyhow::Error::msg)?;
         self.build_guard_config().validate()
+    }
+
+    fn check_listen_addresses(&self) -> anyhow::Result<()> {
+        let (api, p2p, admin) = (
+            ("listen", Some(self.api_listen)),
+            ("p2p_listen", self.p2p_listen),
+            ("admin_listen", self.admin_listen),
+        );
+        for pair in [(api, p2p), (api, admin), (p2p, admin)] {
+            let ((left_name, Some(left)), (right_name, Some(right))) = pair else { continue };
+            let covers = |wide: SocketAddr, other: SocketAddr| {
+                wide.ip() == other.ip()
+                    || wide.ip().is_unspecified() && (wide.is_ipv6() || other.is_ipv4())
+            };
+            anyhow::ensure!(
+                left.port() == 0
+                    || left.port() != right.port()
+                    || !(covers(left, right) || covers(right, left)),
+                "{left_name} is {left} and {right_name} is {right}; expected different ports"
+            );
+        }
+        Ok(())
     }
 
     pub(crate) fn build_guard_config(&self) -> tovana_guard::Config {
@@ -60,6 +86,7 @@ impl Config {
             archive: self.archive.clone(),
             disk_reserve_bytes: self.disk_reserve_bytes,
             instant_fronting_limit: self.instant_fronting_limit,
+            drain_limit: self.drain_limit,
         }
     }
 

@@ -9,7 +9,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tovana_api::{Network, NodeEntry};
+use tovana_api::{HostPort, Network, NodeEntry};
 use tovana_chain::{Keys, ToBitcoin, ToProtocol};
 use tovana_ledger::{get_account_key, write_checked_genesis_state};
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
@@ -40,7 +40,7 @@ pub struct Candidate {
     pub claim_key: OutputKey,
     pub payout_key: OutputKey,
     pub api_url: String,
-    pub p2p_address: Option<SocketAddr>,
+    pub p2p_address: Option<HostPort>,
 }
 
 pub struct Participant {
@@ -70,7 +70,7 @@ pub struct GenesisFiles {
 }
 
 impl Candidate {
-    pub fn new(keys: &Keys, role: Role, api_url: String, p2p_address: Option<SocketAddr>) -> Self {
+    pub fn new(keys: &Keys, role: Role, api_url: String, p2p_address: Option<HostPort>) -> Self {
         // The claim root is an output of base block 0, which does not exist yet.
         let unknown_root = OutPoint { txid: Txid([0; 32]), vout: 0 };
         let Member { address, musig_key, claim_key, payout_key, .. } =
@@ -85,8 +85,8 @@ impl Candidate {
     }
 
     pub fn build_entry(&self) -> NodeEntry {
-        let Self { role, address, p2p_address, .. } = *self;
-        NodeEntry { address, role, api_url: self.api_url.clone(), p2p_address }
+        let Self { role, address, api_url, p2p_address, .. } = self.clone();
+        NodeEntry { address, role, api_url, p2p_address }
     }
 }
 

@@ -11,11 +11,13 @@ use tovana_guard::dispute::overview::{
 };
 use tovana_guard::health::Duty;
 use tovana_guard::lease::count_remaining_lease_blocks;
+use tovana_guard::repayment::DrainPlan;
 use tovana_guard::settlement::SettledView;
 use tovana_ledger::MemberStatus;
 use tovana_protocol::{Address, Amount, BaseHeight, Era, NetworkId, SideHeight};
 
 use crate::checkpoint::seal::AwaitedSeal;
+use crate::treasury::capital::{CapitalInUse, fetch_capital_in_use};
 use crate::{Context, NodeKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,9 @@ pub struct NodeStatus {
     /// The base coins that no duty needs.
     #[serde(default)]
     pub spare_coins: Amount,
+    /// What the node has paid out and has yet to get back. Empty while its replica does not answer.
+    #[serde(default)]
+    pub capital_in_use: CapitalInUse,
     /// The lowest fee per slot that wins the next base block.
     pub base_fee_rate: u64,
     /// What the pending base transactions would cost if the fee rate rose fourfold.
@@ -82,6 +87,9 @@ pub struct NodeStatus {
     /// In era 2, the members that do not sign Releases for this node.
     #[serde(default)]
     pub unavailable_signers: Vec<Address>,
+    /// Those of `unavailable_signers` whose vaults this node drains.
+    #[serde(default)]
+    pub drained_signers: Vec<Address>,
     /// Set while the network runs an era before the newest one. It does not affect `is_ready`.
     #[serde(default)]
     pub upgrade_notice: Option<String>,
@@ -123,7 +131,9 @@ impl Context {
         .find_map(|(applies, reason)| applies.then_some(reason))
     }
 
-    pub fn get_status(&self) -> NodeStatus {
+    pub async fn fetch_status(&self) -> NodeStatus {
+        let capital_in_use = fetch_capital_in_use(self).await;
+        let DrainPlan { unavailable_signers, drained_signers, .. } = self.get_drain_plan();
         let address = self.keys.get_address();
         let (replica, heights) = (self.replica.get_status(), self.base.get_heights());
         let (member, coins) =
@@ -156,6 +166,7 @@ impl Context {
             awaited_seal: self.find_awaited_seal(),
             base_balance: coins.balance.to_protocol(),
             spare_coins: self.get_spare_coins(),
+            capital_in_use,
             base_fee_rate: coins.fee_rate,
             required_fee_reserve: coins.required_fee_reserve.to_protocol(),
             pending_transaction_count: coins.pending_count,
@@ -168,7 +179,8 @@ impl Context {
             failing_duties,
             running_games,
             false_claims: list_recent_false_claims(self),
-            unavailable_signers: self.get_drain_plan().unavailable_signers,
+            unavailable_signers,
+            drained_signers,
             upgrade_notice: self.get_upgrade_notice(),
         }
     }

@@ -109,8 +109,14 @@ impl Client {
         run_task(py, async || Ok(self.sdk.quote_transfers(&recipients, true).await?.fee.0))
     }
 
-    fn quote_withdrawal_fee(&self, py: Python, withdrawal_count: usize) -> Result<u64> {
-        run_task(py, async || Ok(self.sdk.quote_withdrawal_fee(withdrawal_count).await?.0))
+    fn quote_withdrawal_fee(
+        &self,
+        py: Python,
+        withdrawal_count: usize,
+        amount: u64,
+    ) -> Result<u64> {
+        let amount = tovana_protocol::Amount(amount);
+        run_task(py, async || Ok(self.sdk.quote_withdrawal_fee(withdrawal_count, amount).await?.0))
     }
 
     fn find_request_payment(&self, py: Python, uri: &str) -> Result<String> {

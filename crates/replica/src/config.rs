@@ -77,6 +77,29 @@ pub struct Tuning {
     pub snapshot_interval_operations: u64,
 }
 
+impl Tuning {
+    /// Refuses the values with which an operator could order no operation.
+    pub fn validate(&self) -> Result<(), String> {
+        for (name, value) in [
+            ("max_block_operations", self.max_block_operations),
+            ("max_pending_operations", self.max_pending_operations),
+        ] {
+            if value == 0 {
+                return Err(format!("tuning.{name} is 0; expected at least 1"));
+            }
+        }
+        let leader_timeout_ms = self.idle_interval_ms.saturating_add(self.proposal_timeout_ms);
+        let interval_ms = self.block_interval_ms;
+        if interval_ms >= leader_timeout_ms {
+            return Err(format!(
+                "tuning.block_interval_ms is {interval_ms}; expected less than idle_interval_ms + \
+                 proposal_timeout_ms, which is {leader_timeout_ms}"
+            ));
+        }
+        Ok(())
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {

@@ -393,8 +393,12 @@ impl Transport for ClientTransport {
         self.get_client().get_base_tip().await
     }
 
-    async fn quote_withdrawal_fee(&self, row_count: usize) -> Result<Amount, ClientError> {
-        self.get_client().quote_withdrawal_fee(row_count).await
+    async fn quote_withdrawal_fee(
+        &self,
+        row_count: usize,
+        amount: Amount,
+    ) -> Result<Amount, ClientError> {
+        self.get_client().quote_withdrawal_fee(row_count, amount).await
     }
 
     async fn request_spare_connector(&self, key: OutputKey) -> Result<(), ClientError> {

@@ -149,8 +149,12 @@ pub trait Transport: Clone {
 
     async fn read_base_tip(&self) -> Result<BaseHeight, ClientError>;
 
-    /// Returns the fee at which operators front each of `row_count` withdrawals.
-    async fn quote_withdrawal_fee(&self, row_count: usize) -> Result<Amount, ClientError>;
+    /// Returns the fee at which operators front each of `row_count` withdrawals of a mean `amount`.
+    async fn quote_withdrawal_fee(
+        &self,
+        row_count: usize,
+        amount: Amount,
+    ) -> Result<Amount, ClientError>;
 
     /// Asks a node to create a connector under `key`, unless the base ledger has one.
     async fn request_spare_connector(&self, key: OutputKey) -> Result<(), ClientError>;

@@ -10,7 +10,7 @@ use tovana_client::api::CommitteeChange;
 use tovana_client::{self as sdk, AccountRead, Network, NodeError, StatementFilter};
 use tovana_keys::Keys;
 use tovana_platform::time::timeout;
-use tovana_protocol::{Digest, decode, encode};
+use tovana_protocol::{Amount, Digest, decode, encode};
 use tovana_wallet::{ClientTransport, Engine, MemoryStore, PaymentRequest, json};
 use wasm_bindgen::prelude::*;
 
@@ -142,8 +142,14 @@ impl Client {
     }
 
     #[wasm_bindgen(js_name = quoteWithdrawalFee)]
-    pub async fn quote_withdrawal_fee(&self, withdrawal_count: usize, call: Call) -> Result<u64> {
-        call.run_task(async { Ok(self.sdk.quote_withdrawal_fee(withdrawal_count).await?.0) }).await
+    pub async fn quote_withdrawal_fee(
+        &self,
+        withdrawal_count: usize,
+        amount: u64,
+        call: Call,
+    ) -> Result<u64> {
+        let quote = self.sdk.quote_withdrawal_fee(withdrawal_count, Amount(amount));
+        call.run_task(async { Ok(quote.await?.0) }).await
     }
 
     #[wasm_bindgen(js_name = readLink)]

@@ -9,6 +9,7 @@ use bitcoin::hex::FromHex;
 use tovana_base::{BaseConfig, BaseNode, FinalityKey};
 use tovana_transport::PublicCertificate;
 
+use crate::files::parse_file;
 use crate::process::wait_for_shutdown;
 
 #[derive(clap::Args)]
@@ -77,6 +78,6 @@ fn read_hex_file<T>(
     description: &str,
     decode: impl FnOnce(&[u8]) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
-    let read = || decode(&Vec::from_hex(std::fs::read_to_string(path)?.trim())?);
-    read().with_context(|| format!("cannot read the {description} from {}", path.display()))
+    parse_file(path, |text| decode(&Vec::from_hex(text.trim())?))
+        .with_context(|| format!("invalid {description}"))
 }

@@ -51,6 +51,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
         archive: Default::default(),
         disk_reserve_bytes: compute_reserve_bytes(arguments.disk_reserve_mib),
         instant_fronting_limit: Default::default(),
+        drain_limit: None,
         balances_file: arguments.network.with_file_name(BALANCES_FILE_NAME),
         api_listen: (Ipv4Addr::LOCALHOST, 0).into(),
         tls_file: None,

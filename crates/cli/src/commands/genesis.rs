@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write as _;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, bail, ensure};
 use tovana_bridge::{MAX_DEPOSIT_VAULTS, round_up_last_vault};
 use tovana_chain::{BaseKey, ToBitcoin};
+use tovana_client::api::HostPort;
 use tovana_ledger::Rules;
 use tovana_node::genesis::{Candidate, GenesisPlan, Participant};
 use tovana_node::key_file::{create_base_key_file, create_key_file};
@@ -44,8 +44,8 @@ pub struct NewMember {
     #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     api_url: String,
     /// Where other operators reach the node's consensus port.
-    #[arg(long, value_name = "IP:PORT", required_unless_present = "watcher")]
-    p2p_address: Option<SocketAddr>,
+    #[arg(long, value_name = "HOST:PORT", required_unless_present = "watcher")]
+    p2p_address: Option<HostPort>,
     /// Make a cosigning watcher, not an operator.
     #[arg(long, conflicts_with = "p2p_address")]
     watcher: bool,
@@ -169,7 +169,7 @@ fn read_candidates(paths: &[PathBuf]) -> anyhow::Result<Vec<Candidate>> {
         let (candidate, name) = (read_toml::<Candidate>(path)?, path.display());
         let url = &candidate.api_url;
         let url = parse_http_url(url).with_context(|| format!("api_url in {name} is {url:?}"))?;
-        let p2p_address = candidate.p2p_address.map(|address| address.to_string());
+        let p2p_address = candidate.p2p_address.clone().map(String::from);
         for endpoint in p2p_address.into_iter().chain([url]) {
             if let Some(owner) = owners.insert(endpoint.clone(), path) {
                 bail!("{} and {name} both publish {endpoint}", owner.display());

@@ -90,6 +90,10 @@ struct Options {
     /// then awaits settlement. A quorum's fork can take that amount. Operators only [default: 0]
     #[arg(long, value_name = "AMOUNT")]
     instant_fronting_limit: Option<Amount>,
+    /// The most to lock in Claims for the vaults of a signer that has been unavailable for a day.
+    /// Operators only [default: a quarter of the spare capital, up to max_vault_amount]
+    #[arg(long, value_name = "AMOUNT")]
+    drain_limit: Option<Amount>,
     #[arg(skip)]
     #[serde(default)]
     tuning: Tuning,
@@ -158,6 +162,7 @@ impl Options {
             p2p_listen: self.p2p_listen.or(file.p2p_listen),
             admin_listen: self.admin_listen.or(file.admin_listen),
             instant_fronting_limit: self.instant_fronting_limit.or(file.instant_fronting_limit),
+            drain_limit: self.drain_limit.or(file.drain_limit),
             tuning: file.tuning,
         })
     }
@@ -183,6 +188,7 @@ impl Options {
             },
             disk_reserve_bytes: compute_reserve_bytes(self.disk_reserve_mib),
             instant_fronting_limit: self.instant_fronting_limit.unwrap_or_default(),
+            drain_limit: self.drain_limit,
             balances_file: network_file.with_file_name(BALANCES_FILE_NAME),
             api_listen: require_option(self.listen, "listen")?,
             tls_file: self.tls_file,

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use tovana_guard::dispute::overview::{NextMove, Party, RunningGame};
+use tovana_node::treasury::{CapitalInUse, Location};
 use tovana_node::{NodeAdminClient, NodeStatus};
+use tovana_protocol::Amount;
 
 use super::member::describe_member_status;
 use crate::output::{format_rows, print_result};
@@ -46,9 +48,14 @@ fn format_status(status: &NodeStatus) -> String {
         )
     });
     let signers = status.unavailable_signers.iter().map(|signer| {
-        format!("UNAVAILABLE SIGNER {signer}\nits vaults are repaid by Claims, not by Releases")
+        let action = match status.drained_signers.contains(signer) {
+            true => "this node drains them, up to its drain_limit",
+            false => "this node redeems them last",
+        };
+        format!("UNAVAILABLE SIGNER {signer}\nits vaults are repaid by Claims, not by Releases; {action}")
     });
     let mut sections = vec![format_summary(status)];
+    sections.extend(format_capital(&status.capital_in_use));
     sections.extend(duties.chain(claims).chain(status.running_games.iter().map(format_game)));
     sections.extend(signers);
     sections.extend(status.upgrade_notice.iter().map(|notice| format!("UPGRADE NEEDED\n{notice}")));
@@ -102,6 +109,28 @@ fn format_summary(status: &NodeStatus) -> String {
         ("pending", Some(format!("{} base transactions", status.pending_transaction_count))),
         ("next deadline", status.min_deadline_margin_blocks.map(|it| format!("in {it} blocks"))),
     ])
+}
+
+/// Returns `None` if the replica has not answered.
+fn format_capital(capital: &CapitalInUse) -> Option<String> {
+    let total = capital.values().map(|part| part.amount).reduce(Amount::saturating_add)?;
+    let mut text = format!("CAPITAL IN USE {total}");
+    for (location, part) in capital.iter().filter(|(_, part)| part.amount != Amount::ZERO) {
+        let next_step = match (location, part.due_heights) {
+            (Location::Fronted, _) => "becomes credit once its Payout is final".to_owned(),
+            (_, None) => "is redeemed once it covers a free vault".to_owned(),
+            (Location::Claimed, Some((first, last))) => {
+                format!("returns between base heights {first} and {last}")
+            }
+            (_, Some((_, last))) => {
+                format!("returns by a Release, or else by a Claim at base height {last}")
+            }
+        };
+        let name = location.to_string();
+        let row = (name.as_str(), Some(format!("{} {next_step}", part.amount)));
+        text = format!("{text}\n{}", format_rows([row]));
+    }
+    Some(text)
 }
 
 fn format_game(game: &RunningGame) -> String {

@@ -68,7 +68,7 @@ async fn create_genesis(shell: &Shell<'_>, addresses: &BTreeMap<NodeId, NodeAddr
         let role = if node == NodeId::Watcher(0) {
             "--watcher".into()
         } else {
-            format!("--p2p-address {p2p}")
+            format!("--p2p-address localhost:{}", p2p.port())
         };
         let line =
             format!("genesis new-member --key-file {node}.key --api-url https://{api} {role}");
@@ -184,9 +184,27 @@ async fn check_shipped_config(shell: &Shell<'_>) {
         ("--data-dir base.key", "base.key is not a directory"),
         ("--disk-reserve-mib 1", "disk_reserve_mib is 1; expected at least 32"),
         ("--network absent.toml", "absent.toml"),
+        ("--admin-listen 127.0.0.1:8080", "expected different ports"),
+        ("--drain-limit 5", "a watcher drains no vault"),
     ] {
         shell.expect_error(&format!("{line} {arguments}"), expected).await;
     }
+    for (tuning, expected) in [
+        ("max_block_operations = 0", "tuning.max_block_operations is 0"),
+        ("block_interval_ms = 1000", "tuning.block_interval_ms is 1000"),
+    ] {
+        let text = format!("{NODE_CONFIG}[tuning]\n{tuning}");
+        std::fs::write(shell.0.join("tuned.toml"), text).unwrap();
+        shell.expect_error(&line.replace("node.toml", "tuned.toml"), expected).await;
+    }
+    // The nodes later start from these files, as an editor and a container platform leave them.
+    for name in ["node.toml", "operator-0.key", "base.key", "genesis/network.toml"] {
+        let path = shell.0.join(name);
+        let text = std::fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
+        std::fs::write(&path, format!("\u{feff}{text}")).unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o440)).unwrap();
+    }
+    shell.read_output("operator --check --config node.toml --key-file operator-0.key").await;
     assert!(!shell.0.join("state").exists());
 }
 

@@ -14,7 +14,7 @@ async fn record_exit(run: &Run, nonce: u64, amount: Amount) -> anyhow::Result<()
     let keys = run.devnet.config.get_accounts().derive_account_keys(0);
     let mut wallet = Wallet::new(run.client.clone().with_timeout(TIMEOUT), keys);
     let (destination, fee) =
-        (wallet.get_base_key().get_output_key(), run.client.quote_withdrawal_fee(1).await?);
+        (wallet.get_base_key().get_output_key(), run.client.quote_withdrawal_fee(1, amount).await?);
     let mut pending = sign_withdrawal(&mut wallet, destination, amount, fee).await?;
     (pending.nonce, pending.is_forced) = (nonce, true);
     let outcome = follow_withdrawal(&wallet, pending.clone(), |_| {}).await?;

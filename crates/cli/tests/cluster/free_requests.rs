@@ -7,14 +7,20 @@ use tovana_bridge::{DepositRequest, DepositTerms, MAX_DEPOSIT_VAULTS};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_client::NodeError;
 use tovana_client::api::{ConnectorRequest, ErrorCode, SpareConnectorRequest, route};
-use tovana_harness::devnet::NodeId;
+use tovana_harness::devnet::{BlockConsumer, DevnetConfig, NodeId};
+use tovana_harness::wait::wait_for;
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut};
 use tovana_protocol::{Amount, DepositPurpose, Digest, Domain};
 
+use crate::dispute_steps::TIMEOUT;
 use crate::payout_network::Network;
 use crate::support::Fixture;
 
 const FIRST_COME_BUDGET: usize = 16_384;
+
+fn derive_key(index: usize) -> OutputKey {
+    OutputKey(Digest::hash_value(Domain::KeyDerivation, &index).0)
+}
 
 fn get_code(error: NodeError) -> Option<ErrorCode> {
     match error {
@@ -72,12 +78,54 @@ async fn deposit_overtakes_unfunded_requests_that_used_up_their_budget() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn spares_share_one_post_in_ten_blocks_unless_a_withdrawal_needs_one() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let config = fixture.options.build_devnet_config();
+    let network =
+        Network::start(DevnetConfig { has_challenging_operators: false, ..config }).await?;
+    let (devnet, client) = (&network.devnet, &network.client);
+    let node = &devnet.connect_node(NodeId::Operator(0))?;
+    let request_spare = async |index| {
+        let request = SpareConnectorRequest { key: derive_key(index) };
+        node.call(&route::REQUEST_SPARE_CONNECTOR, &[], &request).await
+    };
+    let wait_for_post = async |index| {
+        wait_for("the connector is posted", TIMEOUT, async || {
+            Ok(client.list_coins(derive_key(index)).await?.first().map(|it| it.outpoint.txid))
+        })
+        .await
+    };
+    let mine_block = async || devnet.mine_in_lockstep(1, &BlockConsumer::ALL).await;
+
+    mine_block().await?;
+    request_spare(0).await?;
+    wait_for_post(0).await?;
+    for index in 1..=9 {
+        mine_block().await?;
+        request_spare(index).await?;
+    }
+    assert_eq!(client.list_coins(derive_key(1)).await?, []);
+    mine_block().await?;
+    assert_eq!(wait_for_post(1).await?, wait_for_post(9).await?);
+
+    mine_block().await?;
+    request_spare(10).await?;
+    request_spare(11).await?;
+    let account_key = devnet.config.get_accounts().derive_account_key(0);
+    let request = ConnectorRequest::sign(client.get_network_id(), &account_key, 0, derive_key(10));
+    if let Err(error) = node.call(&route::REQUEST_CONNECTOR, &[], &request).await {
+        assert_eq!(get_code(error), Some(ErrorCode::Timeout));
+    }
+    assert_eq!(wait_for_post(10).await?, wait_for_post(11).await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn account_gets_a_connector_after_strangers_use_up_their_budget() -> Result<()> {
     let fixture = Fixture::acquire().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     network.mine_blocks(1).await?;
     let node = &network.devnet.connect_node(NodeId::Watcher(0))?;
-    let derive_key = |index: usize| OutputKey(Digest::hash_value(Domain::KeyDerivation, &index).0);
 
     let requests = stream::iter(0..FIRST_COME_BUDGET + 100).map(async |index| {
         let request = SpareConnectorRequest { key: derive_key(index) };

@@ -59,6 +59,7 @@ async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
     let p2p_address = devnet.get_listen_addresses(operator).p2p;
     let join = format!("join {} --p2p-address {p2p_address}", build_url(operator));
     wait_for_output(&devnet, operator, &join, &format!("send {STAKE} to tov1")).await;
+    wait_for_output(&devnet, operator, &join, "No seat is vacant: 1 of the operators").await;
 
     let keys = devnet.config.get_accounts().derive_account_keys(0);
     let mut wallet = Wallet::new(Client::new(devnet.network.clone())?, keys);
@@ -81,7 +82,7 @@ async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
     for approver in [NodeId::Operator(1), NodeId::Operator(2)] {
         join += &write_approval(approver).await?;
     }
-    wait_for_output(&devnet, operator, &join, "queued").await;
+    wait_for_output(&devnet, operator, &join, "queued, until 1 of the operators leave").await;
     wait_for_output(&devnet, NodeId::Operator(0), "leave", "left at base height").await;
     wait_for_output(&devnet, NodeId::Operator(0), "status", "the stake is locked until").await;
     wait_for_output(&devnet, operator, "status", "seated").await;
@@ -143,14 +144,14 @@ async fn announced_addresses_replace_stale_ones_in_the_network_file() -> anyhow:
     let (devnet, mut wallet) = start_network(&fixture).await?;
     for operator in devnet.list_operators() {
         let (url, p2p) = (devnet.get_api_url(operator), devnet.get_listen_addresses(operator).p2p);
-        let announce = format!("announce --url {url} --p2p-address {p2p}");
+        let announce = format!("announce --url {url} --p2p-address localhost:{}", p2p.port());
         wait_for_output(&devnet, operator, &announce, "seated").await;
     }
     let socket = tokio::net::TcpSocket::new_v4()?;
     socket.bind("127.0.0.1:0".parse()?)?;
     let (closed, mut network) = (socket.local_addr()?, devnet.network.clone());
     for node in network.nodes.iter_mut().filter(|node| node.p2p_address.is_some()) {
-        (node.api_url, node.p2p_address) = (format!("http://{closed}"), Some(closed));
+        (node.api_url, node.p2p_address) = (format!("http://{closed}"), Some(closed.into()));
     }
     network.save(&devnet.config.get_genesis_directory().join("network.toml"))?;
     devnet.restart_nodes(&devnet.list_operators())?;

@@ -1,6 +1,7 @@
 //! Releases between real guards, and the Claim that replaces one.
 
 use anyhow::{Context as _, Result};
+use tokio::process::Command;
 use tovana_bridge::SignerSet;
 use tovana_chain::{Coin, ToBitcoin as _, ToProtocol as _, fund_transaction};
 use tovana_harness::check::list_claims;
@@ -14,7 +15,7 @@ use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, Parameters, Vault};
 
 use crate::dispute_steps::{TIMEOUT, get_member};
-use crate::support::{Fixture, assert_passed};
+use crate::support::{EXECUTABLE, Fixture, assert_passed};
 
 const ASSIGNEE: NodeId = NodeId::Operator(0);
 const FAULTY: NodeId = NodeId::Operator(3);
@@ -82,6 +83,14 @@ async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
         run.devnet.base_admin.set_block_interval(None).await?;
         assert!(collect_vault(run, 0, &new_vault).await?);
         assert!(!collect_vault(run, 1, &old_vault).await?);
+        let admin_address = run.devnet.get_listen_addresses(ASSIGNEE).admin.to_string();
+        let expected = format!("\nclaimed          {} returns between", old_vault.amount);
+        wait_until("the status shows the claimed vault", TIMEOUT, async || {
+            run.devnet.mine_in_lockstep(1, &BlockConsumer::ALL).await?;
+            let output = Command::new(EXECUTABLE).args(["status", &admin_address]).output().await?;
+            Ok(String::from_utf8(output.stdout)?.contains(&expected))
+        })
+        .await?;
         run.devnet.mine_in_lockstep(1, &BlockConsumer::ALL).await.map(drop)
     });
     let report = assert_passed(report.await.unwrap());
@@ -91,7 +100,8 @@ async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
 #[tokio::test(flavor = "multi_thread")]
 async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
     let mut fixture = Fixture::acquire().await;
-    fixture.options.parameters = Parameters::default();
+    let silence_timeout = 60;
+    fixture.options.parameters = Parameters { silence_timeout, ..Parameters::default() };
     let mut config = fixture.options.build_devnet_config();
     config.has_challenging_operators = false;
     config.misbehaviours.insert(FAULTY, "without:release-signer".into());
@@ -109,6 +119,8 @@ async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
         })
         .await?;
         let chain = run.read_final_chain().await?;
+        let claims = list_claims(&chain);
+        assert!(claims[1].height >= claims[0].height.add_blocks(silence_timeout));
         let replacement = chain.get_output(list_vault_outpoints(&chain).last().unwrap()).unwrap();
         let mut signers = run.devnet.network.genesis.members.clone();
         signers.retain(|member| member.address != run.devnet.get_address(FAULTY));

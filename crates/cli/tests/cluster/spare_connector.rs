@@ -63,7 +63,9 @@ async fn only_a_final_spare_of_this_wallet_saves_the_wait() -> Result<()> {
     user.wait_for_balance("base_balance", 10_000).await;
 
     // That withdrawal has requested the next spare. With it, the Payout needs no block at all.
-    admin.mine_blocks(6).await?;
+    for _ in 0..2 + 6 {
+        devnet.mine_in_lockstep(1, &BlockConsumer::ALL).await?;
+    }
     let copy = user.create_copy("copy");
     let mut second = user.start_command(&["withdraw", "20000"]);
     let events = second.wait_for_event("acknowledged").await;

@@ -35,10 +35,11 @@ async fn repeated_withdrawal_above_the_limit_of_era_2_is_paid_once() -> Result<(
     })
     .await?;
     let client = Client::new(devnet.network.clone())?;
+    let fee = devnet.config.parameters.min_withdrawal_fee.0;
     let interrupt_withdrawal = async |(index, command): (u64, &str)| {
         let options = [&format!("--devnet-account={index}"), "--no-passphrase"];
         let (user, _) = User::create(&devnet, &format!("user-{index}"), &options).await;
-        let arguments = vec![command.to_owned(), LARGE_AMOUNT.to_string()];
+        let arguments = vec![command.to_owned(), LARGE_AMOUNT.to_string(), format!("--fee={fee}")];
         let mut child = user.build_command(&[]).args(&arguments).spawn()?;
         let address = devnet.config.get_accounts().derive_account_keys(index).get_address();
         // The command cannot end, because its Payout gets fewer than 6 confirmations.
@@ -60,7 +61,6 @@ async fn repeated_withdrawal_above_the_limit_of_era_2_is_paid_once() -> Result<(
     devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
     devnet.upgrade_network(Era::Two).await?;
 
-    let fee = devnet.config.parameters.min_withdrawal_fee.0;
     let repeat_withdrawal = async |(user, arguments): &(User, Vec<String>)| {
         let repeat = user.start_command(&Vec::from_iter(arguments.iter().map(String::as_str)));
         assert!(repeat.wait_for_refusal().await, "{arguments:?}");

@@ -21,7 +21,7 @@ const SUPPLIER_BLOCKS: u32 = 3;
 
 impl Client {
     /// Asks a node to create a connector under `key`, unless the base ledger has one. It is final
-    /// about 6 blocks later. If the node does nothing, the withdrawal asks again, and waits.
+    /// 6 to 16 blocks later. If the node does nothing, the withdrawal asks again, and waits.
     pub async fn request_spare_key(&self, key: OutputKey) -> Result<(), ClientError> {
         if !self.summarize_coins(key).await?.coins.is_empty() {
             return Ok(());

@@ -10,6 +10,15 @@ use crate::poll::Poll;
 use crate::{Client, ClientError, NodeClient};
 
 const CONCURRENT_READ_COUNT: usize = 8;
+/// A low estimate, because the last Payout of a file is not full.
+const WITHDRAWALS_PER_PAYOUT: u128 = 8;
+/// A Payout and its checkpoint each bid twice the base fee. The rest is for the payer's repayment.
+const BASE_FEES_PER_PAYOUT: u128 = 5;
+/// Requests for connectors go to random nodes, so only those of a long file share their posts.
+const MAX_CONNECTOR_POSTS: u128 = 128;
+/// A payer earns this fraction of the amount for its capital's time. That is 10% a year if nine
+/// vaults in ten are repaid by a Release in 70 blocks, and the tenth by a Claim in 4,500.
+const CAPITAL_FEE_DIVISOR: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransferQuote {
@@ -29,6 +38,23 @@ impl Client {
         let new_account_count = self.count_new_accounts(recipients, 1).await?;
         let fee = self.compute_fee(recipients.len(), new_account_count + usize::from(has_new_key));
         Ok(TransferQuote { fee, new_account_count })
+    }
+
+    /// Returns the fee that covers the operators' costs for each of `withdrawal_count` withdrawals
+    /// that are made together, and whose mean amount is `amount`.
+    pub async fn quote_withdrawal_fee(
+        &self,
+        withdrawal_count: usize,
+        amount: Amount,
+    ) -> Result<Amount, ClientError> {
+        let (base_fee, count) = (self.quote_base_fee().await?, withdrawal_count.max(1) as u128);
+        // Other users' withdrawals may share these transactions too, but the wallet cannot know that.
+        let base_fee_count = count.min(MAX_CONNECTOR_POSTS)
+            + BASE_FEES_PER_PAYOUT * count.div_ceil(WITHDRAWALS_PER_PAYOUT);
+        let base_share = u128::from(base_fee.0).saturating_mul(base_fee_count).div_ceil(count);
+        let fee = Amount(base_share.try_into().unwrap_or(u64::MAX))
+            .saturating_add(Amount(amount.0 / CAPITAL_FEE_DIVISOR));
+        Ok(fee.max(self.get_parameters().min_withdrawal_fee))
     }
 
     /// Other users' bids set `quote`, and a program does not confirm it. So only a `given` fee may

@@ -359,20 +359,21 @@ async fn reorg_between_two_reads_does_not_make_a_payout_final() {
 }
 
 #[tokio::test]
-async fn quoted_fees_of_a_payout_cover_its_base_fee() {
+async fn quoted_fee_covers_the_base_transactions_and_the_capital() {
     let fixture = Fixture::start().await;
-    let quote_fee = async |count| fixture.client.quote_withdrawal_fee(count).await.unwrap();
-    assert_eq!(quote_fee(1).await, fixture.client.get_parameters().min_withdrawal_fee);
+    let quote_fee = async |count, amount| {
+        fixture.client.quote_withdrawal_fee(count, Amount(amount)).await.unwrap().0
+    };
+    assert_eq!(quote_fee(1, 5_000_000).await, fixture.client.get_parameters().min_withdrawal_fee.0);
     fixture.set_fee_rate(40_000).await;
-    let expected = fixture.client.quote_base_fee().await.unwrap().0 * 3 / 2;
-    assert!(expected > 40_000);
-    for (withdrawal_count, share_count) in [(1, 1), (3, 3), (4_096, 8)] {
-        let total = quote_fee(withdrawal_count).await.0 * share_count;
-        assert!(
-            (expected..expected + share_count).contains(&total),
-            "{withdrawal_count} withdrawals pay {total}"
-        );
+    let base_fee = fixture.client.quote_base_fee().await.unwrap().0;
+    assert!(base_fee > 30_000, "base_fee is {base_fee}");
+    for (count, base_fee_count) in [(1, 1 + 5), (3, 3 + 5), (9, 9 + 10), (4_096, 128 + 2_560)] {
+        let (total, expected) =
+            (quote_fee(count, 0).await * count as u64, base_fee * base_fee_count);
+        assert!((expected..expected + count as u64).contains(&total), "{count} pay {total}");
     }
+    assert_eq!(quote_fee(1, 9_000_000_000).await, 6 * base_fee + 900_000);
 }
 
 #[tokio::test]

@@ -85,12 +85,13 @@ impl Approver {
                 Authorization::for_cancellation(account, IdempotencyKey::from_text(id)?)
             }
             Some(mut request) => {
-                if request.kind != Kind::Transfer && request.fee.is_none() {
-                    request.fee =
-                        self.client.quote_withdrawal_fee(1).await?.checked_mul(FEE_QUOTE_FACTOR);
-                }
                 let limit =
                     self.client.get_rules().get_max_withdrawal_amount(self.client.get_parameters());
+                if request.kind != Kind::Transfer && request.fee.is_none() {
+                    let amount = request.rows.iter().map(|row| row.amount.min(limit)).max();
+                    let quote = self.client.quote_withdrawal_fee(1, amount.unwrap_or_default());
+                    request.fee = quote.await?.checked_mul(FEE_QUOTE_FACTOR);
+                }
                 description += &describe_request(id, &request);
                 Authorization::for_payment(account, &request, limit)?
             }

@@ -118,6 +118,15 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
     }
 }
 
+impl Guard {
+    /// Sums this node's Payouts above `height` that have not settled, unconfirmed ones included.
+    pub fn sum_payouts_after(&self, height: BaseHeight) -> Amount {
+        let payouts = self.unsettled_payouts.lock();
+        let later = payouts.iter().filter(|(payout_height, _)| *payout_height > height);
+        later.map(|(_, total)| *total).fold(Amount::ZERO, Amount::saturating_add)
+    }
+}
+
 impl Driver {
     fn check_watcher_capital(&mut self, view: &SettledView) -> anyhow::Result<()> {
         let guard = &self.guard;
@@ -153,6 +162,10 @@ impl Driver {
     /// A watcher has no fronting cap, so it stores nothing.
     fn store_payouts(&mut self, tip: BaseHeight) -> anyhow::Result<()> {
         let payouts: Vec<_> = self.payer.list_unsettled_payouts(tip).collect();
+        // A later height is the end of a loss, and not a Payout's block.
+        let max_height = tip.add_blocks(self.guard.genesis.parameters.confirmations);
+        *self.guard.unsettled_payouts.lock() =
+            payouts.iter().copied().filter(|(height, _)| *height <= max_height).collect();
         let keys: HashSet<_> =
             self.payer.list_fronted_payouts().map(FrontedPayout::get_key).collect();
         let is_stored = self.stored_payouts.as_ref() == Some(&payouts) && keys == self.stored_keys;

@@ -7,30 +7,41 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_bridge::presign;
 use tovana_chain::ToProtocol;
 use tovana_ledger::Roster;
-use tovana_protocol::{Address, Amount};
+use tovana_protocol::{Address, Amount, Parameters};
 
 use crate::{Guard, NodeKind};
 
-/// At most this fraction of the spare capital waits for such Claims.
-const DRAIN_DIVISOR: u64 = 4;
+/// Unless the operator sets `drain_limit`, it is this fraction of the spare capital, and at most
+/// `max_vault_amount`.
+const DEFAULT_LIMIT_DIVISOR: u64 = 4;
 
 /// What the guard knows that a selection of vaults needs. It is empty in era 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DrainPlan {
     /// In ascending order.
     pub unavailable_signers: Vec<Address>,
+    /// Those of `unavailable_signers` whose vaults are drained, in ascending order.
+    pub drained_signers: Vec<Address>,
     /// Zero if nothing is to be drained.
     pub spare_capital: Amount,
+    /// The operator's `drain_limit`.
+    pub limit: Option<Amount>,
 }
 
 impl DrainPlan {
     /// Returns how much more to drain. A deposit of spare capital does not change it.
-    pub(super) fn compute_budget(&self, balance: Amount, draining_amount: Amount) -> Amount {
+    pub(super) fn compute_budget(
+        &self,
+        parameters: &Parameters,
+        balance: Amount,
+        draining_amount: Amount,
+    ) -> Amount {
         if self.spare_capital == Amount::ZERO {
             return Amount::ZERO;
         }
         let capital = self.spare_capital.saturating_add(balance).saturating_add(draining_amount);
-        Amount(capital.0 / DRAIN_DIVISOR).saturating_sub(draining_amount)
+        let default = Amount(capital.0 / DEFAULT_LIMIT_DIVISOR).min(parameters.max_vault_amount);
+        self.limit.unwrap_or(default).min(capital).saturating_sub(draining_amount)
     }
 }
 
@@ -44,13 +55,21 @@ impl Guard {
     pub fn get_drain_plan(&self) -> DrainPlan {
         let (tip, presence) = (self.base.get_tip_height(), self.signer_presence.lock().clone());
         let unavailable_signers = presence.list_unavailable(tip);
+        // Most absences end within a day, and a Claim cannot be taken back when the signer returns.
+        let delay_blocks = match self.is_full_rollover_enabled() {
+            true => 0,
+            false => self.genesis.parameters.silence_timeout,
+        };
+        let mut drained_signers = presence.list_lasting_faults(delay_blocks, tip);
         // A watcher's coins back the forced exits.
         let is_draining = self.kind == NodeKind::Operator
-            && unavailable_signers.iter().any(|signer| presence.has_lasting_fault(signer, tip))
+            && self.drain_limit != Some(Amount::ZERO)
+            && !drained_signers.is_empty()
             && (self.settlement.get_view().get_summary().roster.as_ref())
                 .is_some_and(|roster| can_sign_without(roster, &unavailable_signers));
+        drained_signers.retain(|_| is_draining);
         let spare_capital = if is_draining { self.get_spare_capital() } else { Amount::ZERO };
-        DrainPlan { unavailable_signers, spare_capital }
+        DrainPlan { unavailable_signers, drained_signers, spare_capital, limit: self.drain_limit }
     }
 
     /// An operator that signs deposits but no Releases would make each new vault need a Claim.
@@ -69,7 +88,7 @@ fn can_sign_without(roster: &Roster, signers: &[Address]) -> bool {
 mod tests {
     use tovana_ledger::Queries;
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::{Action, DepositPurpose, Era, Parameters, VaultIndex};
+    use tovana_protocol::{Action, DepositPurpose, Era, VaultIndex};
 
     use super::*;
     use crate::repayment::FreeVaults;
@@ -86,14 +105,51 @@ mod tests {
         [unreleasable, deposit_vaults(network, CLAIMANT, [10_000; 2], &signers)]
     }
 
+    fn build_plan(spare_capital: u64) -> DrainPlan {
+        DrainPlan {
+            unavailable_signers: vec![ABSENT.get_address()],
+            drained_signers: vec![ABSENT.get_address()],
+            spare_capital: Amount(spare_capital),
+            limit: None,
+        }
+    }
+
     fn build_index(spare_capital: u64) -> FreeVaults {
         let mut vaults = FreeVaults::new(CLAIMANT.get_address());
-        let unavailable_signers = vec![ABSENT.get_address()];
-        vaults.set_drain_plan(DrainPlan {
-            unavailable_signers,
-            spare_capital: Amount(spare_capital),
-        });
+        vaults.set_drain_plan(build_plan(spare_capital));
         vaults
+    }
+
+    #[test]
+    fn budget_is_the_operators_limit_or_else_a_quarter_of_the_capital_up_to_one_vault() {
+        let parameters = Parameters { max_vault_amount: Amount(1_000), ..Parameters::default() };
+        for (spare_capital, limit, expected) in [
+            (1_700, None, 400),
+            (1_000_000, None, 900),
+            (1_000_000, Some(150), 50),
+            (1_000_000, Some(5_000), 4_900),
+            (1_700, Some(5_000), 1_900),
+        ] {
+            let plan = DrainPlan { limit: limit.map(Amount), ..build_plan(spare_capital) };
+            assert_eq!(plan.compute_budget(&parameters, Amount(200), Amount(100)).0, expected);
+        }
+    }
+
+    #[test]
+    fn vault_of_a_briefly_absent_signer_is_not_drained_with_those_of_another() {
+        let (mut network, mut vaults) = (TestNetwork::start(Era::NEWEST), build_index(0));
+        let [old, _] = deposit_both_kinds(&mut network);
+        let mut plan = build_plan(1_000_000);
+        plan.unavailable_signers.push(Actor::Operator(1).get_address());
+        plan.unavailable_signers.sort();
+        let criteria = build_criteria(&network.config.parameters, 0);
+        for expected in [old, Vec::new()] {
+            vaults.set_drain_plan(plan.clone());
+            vaults.update(&network.state);
+            let drained = vaults.list_drainable(&network.state, &criteria, |_| true);
+            assert_eq!(Vec::from_iter(drained.map(|vault| vault.get_index())), expected);
+            plan.drained_signers.clear();
+        }
     }
 
     #[test]

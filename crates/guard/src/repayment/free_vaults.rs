@@ -22,12 +22,19 @@ enum Priority {
     /// A former member's stake stays locked until it is spent.
     DepartedSigner,
     Ordinary,
-    /// A signer is unavailable, so it needs a Claim. Only a [`DrainPlan`] ranks it higher.
+    /// A signer is unavailable, so it needs a Claim unless that signer returns.
     Unreleasable,
+    /// It is unreleasable, and the [`DrainPlan`] ranks it first as far as its budget goes.
+    Drainable,
 }
 
-const PRIORITIES: [Priority; 4] =
-    [Priority::Rollover, Priority::DepartedSigner, Priority::Ordinary, Priority::Unreleasable];
+const PRIORITIES: [Priority; 5] = [
+    Priority::Rollover,
+    Priority::DepartedSigner,
+    Priority::Ordinary,
+    Priority::Unreleasable,
+    Priority::Drainable,
+];
 
 /// The greatest is the oldest of the largest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,7 +101,9 @@ impl FreeVaults {
 
     /// Takes effect at the next [`Self::update`].
     pub fn set_drain_plan(&mut self, drain_plan: DrainPlan) {
-        if drain_plan.unavailable_signers != self.drain_plan.unavailable_signers {
+        if drain_plan.unavailable_signers != self.drain_plan.unavailable_signers
+            || drain_plan.drained_signers != self.drain_plan.drained_signers
+        {
             *self = Self::new(self.claimant);
         }
         self.drain_plan = drain_plan;
@@ -137,12 +146,14 @@ impl FreeVaults {
         let (floor, no_floor) = (self.get_first_safe_index(ledger), VaultIndex(0));
         let passes = [
             (Priority::Rollover, unlimited, floor),
-            (Priority::Unreleasable, self.compute_drain_budget(balance), floor),
+            (Priority::Drainable, self.compute_drain_budget(criteria, balance), floor),
             (Priority::DepartedSigner, unlimited, no_floor),
             (Priority::Ordinary, unlimited, no_floor),
             (Priority::Unreleasable, unlimited, floor),
+            (Priority::Drainable, unlimited, floor),
             (Priority::Rollover, unlimited, no_floor),
             (Priority::Unreleasable, unlimited, no_floor),
+            (Priority::Drainable, unlimited, no_floor),
         ];
         let is_redeemable = self.build_filter(ledger, criteria);
         let (mut selected, mut selected_indexes) = (Vec::new(), HashSet::new());
@@ -194,18 +205,19 @@ impl FreeVaults {
             .filter(self.build_filter(ledger, criteria))
     }
 
-    /// Lists the unreleasable vaults that the drain budget covers, largest first.
+    /// Lists the drainable vaults that the drain budget covers, largest first.
     pub fn list_drainable(
         &self,
         ledger: &impl Queries,
         criteria: &Criteria,
         is_eligible: impl Fn(&FreeVault) -> bool,
     ) -> impl Iterator<Item = FreeVault> {
-        let mut budget = self.compute_drain_budget(ledger.get_account(&self.claimant).balance);
+        let balance = ledger.get_account(&self.claimant).balance;
+        let mut budget = self.compute_drain_budget(criteria, balance);
         let (is_redeemable, floor) =
             (self.build_filter(ledger, criteria), self.get_first_safe_index(ledger));
         let bound = Bound::Included(FreeVault::from_max_amount(budget));
-        self.list_below(criteria, Priority::Unreleasable, bound).filter(move |vault| {
+        self.list_below(criteria, Priority::Drainable, bound).filter(move |vault| {
             let is_listed = vault.amount <= budget
                 && vault.get_index() >= floor
                 && is_eligible(vault)
@@ -301,27 +313,26 @@ impl FreeVaults {
 
     fn find_priority(&mut self, ledger: &impl Queries, signer_set: Digest) -> Option<Priority> {
         *self.priorities.entry(signer_set).or_insert_with(|| {
-            compute_priority(
-                ledger,
-                &signer_set,
-                self.claimant,
-                &self.drain_plan.unavailable_signers,
-            )
+            compute_priority(ledger, &signer_set, self.claimant, &self.drain_plan)
         })
     }
 
     fn record_assignment(&mut self, ledger: &impl Queries, record: &VaultRecord) {
         if record.status.get_assignee() == Some(self.claimant)
-            && self.find_priority(ledger, record.signer_set) == Some(Priority::Unreleasable)
+            && matches!(
+                self.find_priority(ledger, record.signer_set),
+                Some(Priority::Unreleasable | Priority::Drainable)
+            )
         {
             let Vault { index, amount, .. } = record.vault;
             self.draining.push_back(FreeVault { amount, index: Reverse(index) });
         }
     }
 
-    fn compute_drain_budget(&self, balance: Amount) -> Amount {
+    fn compute_drain_budget(&self, criteria: &Criteria, balance: Amount) -> Amount {
         let amounts = self.draining.iter().map(|vault| vault.amount);
-        self.drain_plan.compute_budget(balance, amounts.fold(Amount::ZERO, Amount::saturating_add))
+        let draining_amount = amounts.fold(Amount::ZERO, Amount::saturating_add);
+        self.drain_plan.compute_budget(criteria.parameters, balance, draining_amount)
     }
 
     /// Returns whether the vault was indexed.
@@ -341,7 +352,7 @@ fn compute_priority(
     ledger: &impl Queries,
     signer_set: &Digest,
     claimant: Address,
-    unavailable_signers: &[Address],
+    drain_plan: &DrainPlan,
 ) -> Option<Priority> {
     let signers = ledger.get_signers(signer_set);
     let records: Vec<_> = signers.iter().filter_map(|signer| ledger.get_member(signer)).collect();
@@ -356,7 +367,9 @@ fn compute_priority(
         records.iter().any(|it| it.has_seat() && it.member.role == Role::CosigningWatcher);
     Some(if !has_watcher || ledger.needs_rollover(signer_set) {
         Priority::Rollover
-    } else if signers.iter().any(|signer| unavailable_signers.contains(signer)) {
+    } else if signers.iter().any(|signer| drain_plan.drained_signers.contains(signer)) {
+        Priority::Drainable
+    } else if signers.iter().any(|signer| drain_plan.unavailable_signers.contains(signer)) {
         Priority::Unreleasable
     } else if records.iter().all(|record| record.has_seat()) {
         Priority::Ordinary

@@ -454,6 +454,7 @@ mod tests {
             mirror_directory: None,
             disk_reserve_bytes: crate::disk_space::DEFAULT_RESERVE_BYTES,
             instant_fronting_limit: Default::default(),
+            drain_limit: None,
         };
         let database = Database::open(&directory.path().join("node.redb")).unwrap();
         let store = Store::open(Arc::new(MemoryDisk::new(0)), None);

@@ -72,6 +72,7 @@ fn build_config(directory: &Path) -> anyhow::Result<Config> {
         archive: Default::default(),
         disk_reserve_bytes: tovana_guard::disk_space::DEFAULT_RESERVE_BYTES,
         instant_fronting_limit: Default::default(),
+        drain_limit: None,
         balances_file: directory.join("genesis").join(BALANCES_FILE_NAME),
         api_listen: ([127, 0, 0, 1], 0).into(),
         tls_file: None,

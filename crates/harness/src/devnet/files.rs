@@ -141,7 +141,12 @@ impl DevnetConfig {
             NodeId::Operator(_) => (Role::Operator, Some(addresses.p2p)),
             _ => (Role::CosigningWatcher, None),
         };
-        Candidate::new(&self.derive_keys(node), role, build_default_url(addresses.api), p2p_address)
+        Candidate::new(
+            &self.derive_keys(node),
+            role,
+            build_default_url(addresses.api),
+            p2p_address.map(Into::into),
+        )
     }
 
     fn create_node_files(&self, node: NodeId, addresses: &NodeAddresses) -> anyhow::Result<()> {

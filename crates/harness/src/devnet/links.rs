@@ -66,7 +66,7 @@ impl Links {
                 entry.api_url =
                     format!("http://{}", self.start_proxy((node, peer), target.api).await?);
                 if let Some(p2p_address) = &mut entry.p2p_address {
-                    *p2p_address = self.start_proxy((node, peer), target.p2p).await?;
+                    *p2p_address = self.start_proxy((node, peer), target.p2p).await?.into();
                 }
             }
         }

@@ -9,6 +9,7 @@ use scopeguard::ScopeGuard;
 use tovana_base::AdminClient;
 use tovana_chain::{Coin, ToBitcoin as _};
 use tovana_client::{Client, ClientError, DepositProgress, Devnet, Wallet, WithdrawalProgress};
+use tovana_keys::BaseKey;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, DepositPurpose};
 use tovana_wallet::Outcome;
@@ -16,7 +17,9 @@ use tovana_wallet::legacy::SignedWithdrawal;
 
 use super::accounts::get_devnet;
 use super::transfers::TransferSender;
-use super::withdrawals::{compute_operation_id, follow_withdrawal, sign_withdrawal};
+use super::withdrawals::{
+    compute_operation_id, follow_withdrawal, generate_connector_key, sign_with_connector,
+};
 use crate::history::{
     DepositRecord, HistoryWriter, Record, WithdrawalRecord, WithdrawalRequest, get_unix_time_us,
 };
@@ -36,6 +39,8 @@ pub struct Users {
     forces_exits: bool,
     /// Held while a withdrawal takes its nonce.
     wallets: Arc<parking_lot::Mutex<HashMap<u64, Arc<tokio::sync::Mutex<Wallet>>>>>,
+    /// The key of the spare connector for an account's next withdrawal.
+    spare_keys: Arc<parking_lot::Mutex<HashMap<u64, BaseKey>>>,
 }
 
 impl Users {
@@ -47,6 +52,7 @@ impl Users {
             timeout: None,
             forces_exits: false,
             wallets: Arc::default(),
+            spare_keys: Arc::default(),
         })
     }
 
@@ -125,6 +131,14 @@ impl Users {
         let record = ScopeGuard::into_inner(record);
         self.history.append_records(&[Record::Deposit(record.clone())])?;
         Ok(record)
+    }
+
+    /// Requests a connector for the account's next withdrawal. As for a wallet, a failure only makes
+    /// that withdrawal request it again.
+    pub async fn request_spare(&self, account_index: u64) {
+        let key = generate_connector_key(&self.create_wallet(account_index));
+        self.spare_keys.lock().insert(account_index, key);
+        self.client.request_spare_key(key.get_output_key()).await.ok();
     }
 
     /// Withdraws to the account's own base key, and waits until the payment is final.
@@ -210,8 +224,10 @@ impl Users {
             wallet.advance_nonce(load.accounts.nonces.get_lowest(account_index));
         }
         let destination = wallet.get_keys().payout.get_output_key();
-        let fee = self.client.quote_withdrawal_fee(1).await?;
-        let mut pending = sign_withdrawal(&mut wallet, destination, amount, fee).await?;
+        let fee = self.client.quote_withdrawal_fee(1, amount).await?;
+        let spare_key = self.spare_keys.lock().remove(&account_index);
+        let key = spare_key.unwrap_or_else(|| generate_connector_key(&wallet));
+        let mut pending = sign_with_connector(&mut wallet, key, destination, amount, fee).await?;
         if let Some(load) = load {
             pending.nonce = load.accounts.nonces.take_lowest(account_index);
         }

@@ -19,6 +19,22 @@ pub async fn sign_withdrawal(
     amount: Amount,
     fee: Amount,
 ) -> Result<SignedWithdrawal, ClientError> {
+    let key = generate_connector_key(wallet);
+    sign_with_connector(wallet, key, destination, amount, fee).await
+}
+
+pub(super) fn generate_connector_key(wallet: &Wallet) -> BaseKey {
+    BaseKey::from_secret(&wallet.get_keys().derive_secret("connector", &rand::random::<[u8; 32]>()))
+}
+
+/// Like [`sign_withdrawal`], for the connector under `key`, which may be a spare.
+pub(super) async fn sign_with_connector(
+    wallet: &mut Wallet,
+    key: BaseKey,
+    destination: OutputKey,
+    amount: Amount,
+    fee: Amount,
+) -> Result<SignedWithdrawal, ClientError> {
     let (account, required) = (wallet.refresh_account().await?, amount.saturating_add(fee));
     let client = wallet.get_client();
     // One node's proof may be a few seconds old.
@@ -28,9 +44,6 @@ pub async fn sign_withdrawal(
             .then_some(())
             .ok_or(ClientError::InsufficientBalance { balance, required })?;
     }
-    let key = BaseKey::from_secret(
-        &wallet.get_keys().derive_secret("connector", &rand::random::<[u8; 32]>()),
-    );
     let connector = wallet.wait_for_connector(key.get_output_key(), amount.max(fee)).await?;
     let signed_height = client.get_base_tip().await?;
     let connector_deadline =

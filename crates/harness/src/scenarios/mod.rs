@@ -1,6 +1,7 @@
 //! Named runs on real processes. Each records a history, and checks it against the promises.
 
 mod bank_run;
+mod bridge_surge;
 mod challenge_flood;
 mod chaos;
 mod checkpoint_tracker;
@@ -59,6 +60,7 @@ scenarios! {
     "presign-dropout" => presign_dropout::run_scenario,
     "forced-exit" => forced_exit::run_scenario,
     "withdrawal-surge" => withdrawal_surge::run_scenario,
+    "bridge-surge" => bridge_surge::run_scenario,
     "bank-run" => bank_run::run_scenario,
     "false-claim" => false_claim::run_scenario,
     "colluding-quorum" => colluding_quorum::run_scenario,

@@ -64,7 +64,7 @@ pub async fn prepare_withdrawal(
 ) -> anyhow::Result<Withdrawal> {
     let keys = run.devnet.config.get_accounts().derive_account_keys(account);
     let (destination, fee) =
-        (keys.payout.get_output_key(), run.client.quote_withdrawal_fee(1).await?);
+        (keys.payout.get_output_key(), run.client.quote_withdrawal_fee(1, amount).await?);
     let mut wallet = Wallet::new(run.client.clone().with_timeout(STEP_TIMEOUT), keys);
     Ok(sign_withdrawal(&mut wallet, destination, amount, fee).await?.withdrawal)
 }

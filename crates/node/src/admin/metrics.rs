@@ -8,20 +8,21 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tovana_guard::dispute::overview::Party;
 
-use crate::Context;
 use crate::link::messages::GetMetrics;
+use crate::{Context, NodeStatus};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(super) async fn get_metrics(State(context): State<Context>) -> impl IntoResponse {
-    let replica_text = context.replica.call(&GetMetrics {}).await.unwrap_or_default();
-    let text = context.metrics.encode_text(&build_status_gauges(&context));
-    ([(CONTENT_TYPE, OPEN_METRICS)], text + &replica_text + "# EOF\n")
+    let (replica_text, status) =
+        tokio::join!(context.replica.call(&GetMetrics {}), context.fetch_status());
+    let text = context.metrics.encode_text(&build_status_gauges(&context, &status));
+    ([(CONTENT_TYPE, OPEN_METRICS)], text + &replica_text.unwrap_or_default() + "# EOF\n")
 }
 
 /// These are read at each scrape, so that a stalled service cannot leave them looking healthy.
-fn build_status_gauges(context: &Context) -> Registry {
-    let (status, base) = (context.get_status(), context.base.get_status());
+fn build_status_gauges(context: &Context, status: &NodeStatus) -> Registry {
+    let base = context.base.get_status();
     let mut registry = Registry::with_prefix(tovana_transport::METRIC_PREFIX);
     let mut add_gauge =
         |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
@@ -75,6 +76,15 @@ fn build_status_gauges(context: &Context) -> Registry {
     }
     let failures = status.failing_duties.keys().map(|duty| (duty, 1));
     registry.register("duty_failing", "1 while a duty is failing", build_family("duty", failures));
+    let parts = status.capital_in_use.iter();
+    let amounts =
+        parts.clone().map(|(name, it)| (name, it.amount.0.try_into().unwrap_or(i64::MAX)));
+    let help = "What the node has paid out and has yet to get back";
+    registry.register("capital_in_use", help, build_family("location", amounts));
+    let due_height = parts.filter_map(|(_, part)| Some(part.due_heights?.1)).max();
+    let block_count = due_height.map_or(0, |it| it.count_blocks_since(status.base_tip_height));
+    let help = "Blocks until the last redeemed vault is repaid, if it gets no Release";
+    registry.register("capital_return_blocks", help, ConstGauge::new(f64::from(block_count)));
     let volumes =
         [("data", Some(status.disk.available_bytes)), ("mirror", status.mirror_free_bytes)];
     let volumes =

@@ -49,7 +49,7 @@ pub(crate) fn build_response<T>(
 /// Lets the broadcaster apply the tip first, so that the coins and deadlines belong to that block.
 async fn get_status(State(context): State<Context>) -> Json<NodeStatus> {
     tokio::time::timeout(BROADCASTER_TIMEOUT, context.broadcaster.fetch_status()).await.ok();
-    Json(context.get_status())
+    Json(context.fetch_status().await)
 }
 
 async fn get_liveness() -> &'static str {

@@ -26,6 +26,9 @@ const UNITS_PER_BLOCK: u64 = 1_536;
 const MAX_BATCH_UNITS: u64 = MAX_SEGMENT_OPERATIONS as u64;
 /// How long a posted request is not posted again, in multiples of `fronting_timeout`.
 const RETENTION_FACTOR: u32 = 10;
+/// Spare connectors alone wait this long after the node's last post. Otherwise nearly each would take
+/// a base slot, because wallets spread their requests over all nodes.
+const SPARE_INTERVAL_BLOCKS: u32 = 10;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -46,6 +49,9 @@ struct State {
     assignments: HashMap<Request, watch::Sender<Assignment>>,
     /// Oldest first.
     batches: VecDeque<Batch>,
+    /// Whether a user waits for a request in `queue`, which then goes out with all spares.
+    has_urgent_request: bool,
+    next_spare_height: BaseHeight,
 }
 
 struct Batch {
@@ -96,6 +102,8 @@ impl Relay {
             fee_budget: FeeBudget::new(parameters),
             assignments: HashMap::new(),
             batches: VecDeque::new(),
+            has_urgent_request: false,
+            next_spare_height: BaseHeight(0),
         };
         Self { state: Mutex::new(state), arrival: Notify::new() }
     }
@@ -107,13 +115,20 @@ impl Relay {
         sender: Option<(Address, Amount)>,
         tip: BaseHeight,
     ) -> Result<Ticket, ApiError> {
-        let state = &mut *self.state.lock();
-        if !state.assignments.contains_key(&request) {
-            (state.queue.push(request.clone(), request.count_units(), sender.as_slice(), tip))
-                .map_err(|error| ApiError::new(ErrorCode::RateLimited, error))?;
+        let mut state = self.state.lock();
+        let ticket = state.enqueue_request(request, sender, tip)?;
+        if ticket.0.borrow().is_none() {
+            state.has_urgent_request = true;
             self.arrival.notify_one();
         }
-        Ok(Ticket(state.assignments.entry(request).or_default().subscribe()))
+        Ok(ticket)
+    }
+
+    /// Queues a connector for which no withdrawal waits yet.
+    pub fn submit_spare(&self, key: OutputKey, tip: BaseHeight) -> Result<(), ApiError> {
+        self.state.lock().enqueue_request(Request::Connector(key), None, tip)?;
+        self.arrival.notify_one();
+        Ok(())
     }
 
     pub async fn post_requests(self: Arc<Self>, context: Context) -> anyhow::Result<()> {
@@ -148,6 +163,19 @@ impl Batch {
 }
 
 impl State {
+    fn enqueue_request(
+        &mut self,
+        request: Request,
+        sender: Option<(Address, Amount)>,
+        tip: BaseHeight,
+    ) -> Result<Ticket, ApiError> {
+        if !self.assignments.contains_key(&request) {
+            (self.queue.push(request.clone(), request.count_units(), sender.as_slice(), tip))
+                .map_err(|error| ApiError::new(ErrorCode::RateLimited, error))?;
+        }
+        Ok(Ticket(self.assignments.entry(request).or_default().subscribe()))
+    }
+
     fn list_unconfirmed(&self) -> impl Iterator<Item = &Batch> {
         self.batches.iter().filter(|batch| batch.is_unconfirmed())
     }
@@ -171,6 +199,7 @@ impl State {
         for unconfirmed_count in self.list_unconfirmed().count().. {
             let is_full = self.queue.len() as u64 >= MAX_BATCH_UNITS;
             if self.queue.len() > 0
+                && (is_full || self.has_urgent_request || tip >= self.next_spare_height)
                 && let Some(fee_cap) =
                     self.fee_budget.reserve_post(unconfirmed_count, is_full, base_fee, tip)
             {
@@ -193,6 +222,8 @@ impl State {
             remaining_cost -= request.compute_posted_cost();
             requests.push(request);
         }
+        self.has_urgent_request &= self.queue.len() > 0;
+        self.next_spare_height = tip.add_blocks(SPARE_INTERVAL_BLOCKS);
         requests.sort_by_key(|request| matches!(request, Request::Operation(_)));
         let timeout_blocks = context.genesis.parameters.fronting_timeout;
         let post = build_post(&requests).with_deadline(tip.add_blocks(timeout_blocks));

@@ -38,7 +38,7 @@ async fn supply_spare_connector(
     State((context, relay)): ApiState,
     Json(request): Json<SpareConnectorRequest>,
 ) -> ApiResult<()> {
-    relay.submit_request(Request::Connector(request.key), None, context.base.get_tip_height())?;
+    relay.submit_spare(request.key, context.base.get_tip_height())?;
     Ok(Json(()))
 }
 

@@ -27,6 +27,7 @@ use crate::exits::LedgerCheck;
 use crate::fronting::audit::SettlementSummary;
 use crate::membership::MembershipStatus;
 use crate::membership::rollover::Rollovers;
+use crate::treasury::CapitalInUse;
 use crate::treasury::positions::Positions;
 use crate::{NodeKind, Tuning};
 
@@ -57,6 +58,8 @@ define_requests! {
     GetNonce {} -> u64;
     GetMembership {} -> MembershipStatus;
     GetPositions {} -> Positions, timeout_seconds: 60;
+    /// Also returns the imported height.
+    GetCapitalInUse {} -> (BaseHeight, CapitalInUse), timeout_seconds: 2;
     GetStandingBond {} -> Amount;
     GetMetrics {} -> String, timeout_seconds: 2;
     SubmitOperation { operation: Operation } -> ();

@@ -68,8 +68,9 @@ async fn track_peer(context: Context, announced: Peer) -> Infallible {
             if listed.api_url != url && listed_url.record_probe(ping.await.is_ok()) {
                 url = listed.api_url.clone();
             }
-            if let Some(listed) = listed.p2p_address.filter(|listed| Some(*listed) != p2p_address)
-                && let result = timeout(PROBE_TIMEOUT, TcpStream::connect(listed)).await
+            if let Some(listed) =
+                listed.p2p_address.clone().filter(|it| Some(it) != p2p_address.as_ref())
+                && let result = timeout(PROBE_TIMEOUT, TcpStream::connect(listed.to_string())).await
                 && listed_p2p.record_probe(matches!(result, Ok(Ok(_))))
             {
                 p2p_address = Some(listed);
@@ -104,7 +105,7 @@ fn list_announced_peers(context: &Context) -> BTreeMap<Address, Peer> {
         .map(|watcher| (watcher.address, watcher.endpoint.clone()));
     let build_peer = |(address, Endpoint { url, consensus_address })| {
         let p2p_address = (consensus_address.and_then(|text| text.parse().ok()))
-            .or_else(|| context.network.find_node(&address)?.p2p_address);
+            .or_else(|| context.network.find_node(&address)?.p2p_address.clone());
         (address, Peer { address, p2p_address, url })
     };
     members.chain(watchers).map(build_peer).collect()
@@ -134,7 +135,7 @@ pub(super) async fn announce_listed_endpoint(context: &Context) -> anyhow::Resul
     if record.is_some_and(|record| record.endpoint.is_none())
         && let Some(NodeEntry { api_url, p2p_address, .. }) = context.network.find_node(&address)
     {
-        let consensus_address = p2p_address.map(|address| address.to_string());
+        let consensus_address = p2p_address.clone().map(String::from);
         let endpoint = Endpoint { url: api_url.clone(), consensus_address };
         let result = context.execute_action(Action::Announce { endpoint }).await;
         result.context("cannot publish this node's address; run `member announce`")?;
@@ -160,8 +161,8 @@ pub(super) async fn announce_after_eviction(context: Context) -> anyhow::Result<
 pub(super) fn complete_endpoint(context: &Context, mut endpoint: Endpoint) -> Endpoint {
     let address = context.keys.get_address();
     let current = match list_announced_peers(context).get(&address) {
-        Some(peer) => peer.p2p_address,
-        None => context.network.find_node(&address).and_then(|node| node.p2p_address),
+        Some(peer) => peer.p2p_address.clone(),
+        None => context.network.find_node(&address).and_then(|node| node.p2p_address.clone()),
     };
     endpoint.consensus_address =
         endpoint.consensus_address.or(current.map(|address| address.to_string()));

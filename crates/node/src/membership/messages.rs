@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_ledger::{MemberRecord, MemberStatus, Queries, StandingWatcher};
-use tovana_protocol::{Address, Amount, BaseHeight, Endpoint, Signature};
+use tovana_protocol::{Address, Amount, BaseHeight, Endpoint, Role, Signature};
 use tovana_state::Tree;
 
 use crate::treasury::Holding;
@@ -58,6 +58,9 @@ pub struct MembershipStatus {
     /// The stake or bond, by when each part returns.
     #[serde(default)]
     pub stake_parts: Vec<Holding>,
+    /// For a node that has no operator's seat yet: how many operators must leave before it gets one.
+    #[serde(default)]
+    pub missing_seat_count: usize,
 }
 
 impl MembershipStatus {
@@ -86,7 +89,22 @@ impl MembershipStatus {
             standing_watcher,
             lock_reason: release.and_then(Result::err).map(|error| error.to_string()),
             stake_parts: Vec::new(),
+            missing_seat_count: count_missing_seats(ledger, address),
         };
         Self { stake_parts: list_stake_parts(ledger, &status), ..status }
     }
+}
+
+/// A leaver's seat counts as vacant. A silent operator's does not, because it may yet return.
+fn count_missing_seats(ledger: &Tree, address: Address) -> usize {
+    if ledger.get_member(&address).is_some_and(|record| record.status != MemberStatus::Queued) {
+        return 0;
+    }
+    // The list is in order of joining, like the queue.
+    let earlier = ledger.list_members().take_while(|record| record.member.address != address);
+    let operators = earlier.filter(|record| {
+        record.member.role == Role::Operator
+            && matches!(record.status, MemberStatus::Queued | MemberStatus::Seated)
+    });
+    (operators.count() + 1).saturating_sub(ledger.get_config().seat_count as usize)
 }

@@ -193,7 +193,10 @@ pub async fn open_replica(
 }
 
 fn insert_peers(peers: &Peers, status: &GuardStatus) {
-    status.peers.iter().for_each(|peer| peers.insert(peer.address, &peer.url, peer.p2p_address));
+    status
+        .peers
+        .iter()
+        .for_each(|peer| peers.insert(peer.address, &peer.url, peer.p2p_address.clone()));
 }
 
 async fn fetch_settled_ledger(guard: LinkClient, height: BaseHeight) -> Tree {

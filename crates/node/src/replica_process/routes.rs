@@ -17,12 +17,13 @@ use super::ReplicaContext;
 use crate::checkpoint::draft;
 use crate::fronting::samples::count_withdrawals;
 use crate::link::messages::{
-    CheckArchive, CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics,
-    GetNonce, GetPositions, GetStandingBond, ListRollovers, PrepareReconnection, ReadSegments,
-    ReplicaStatus, SubmitOperation, TakeEquivocationReports,
+    CheckArchive, CheckHead, ExecuteOperation, GetCapitalInUse, GetHead, GetHeadVaults,
+    GetMembership, GetMetrics, GetNonce, GetPositions, GetStandingBond, ListRollovers,
+    PrepareReconnection, ReadSegments, ReplicaStatus, SubmitOperation, TakeEquivocationReports,
 };
 use crate::link::reconnection::bind_socket;
 use crate::membership::{MembershipStatus, rollover};
+use crate::treasury::capital::sum_ledger_capital;
 use crate::treasury::positions::Positions;
 
 /// How long a change of the side height or of a member may stay unknown to the guard.
@@ -56,6 +57,9 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
         }),
         route_query(context, |context, view, GetPositions {}| {
             Ok(Positions::from_ledger(&view.state, view.header.segment_count, context.address))
+        }),
+        route_query(context, |context, view, GetCapitalInUse {}| {
+            Ok((view.state.get_imported_height(), sum_ledger_capital(&view.state, context.address)))
         }),
         route_query(context, |_, view, GetStandingBond {}| {
             view.state.get_config().get_standing_bond().context("the standing bond overflows")

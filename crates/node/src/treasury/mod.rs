@@ -1,5 +1,6 @@
 //! The node's own money: where it is, and what its owner can take out.
 
+pub(crate) mod capital;
 mod coin_history;
 mod import;
 pub(crate) mod messages;
@@ -12,6 +13,7 @@ use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
 
+pub use self::capital::{CapitalInUse, CapitalPart};
 pub use self::messages::{
     CoinEntry, CoinFlow, Holding, KnownPayments, Location, PaymentCommand, PaymentOrder,
     PaymentReport, PaymentRequest, PaymentState, Treasury, UnreportedPayment,

@@ -23,7 +23,7 @@ pub(crate) struct Positions {
 }
 
 /// Predicts when assigned vaults are repaid.
-struct RepaymentForecast<'a> {
+pub(super) struct RepaymentForecast<'a> {
     ledger: &'a Tree,
     config: Config,
     claim_heights: HashMap<(Address, VaultIndex), BaseHeight>,
@@ -54,13 +54,13 @@ impl Positions {
 }
 
 impl<'a> RepaymentForecast<'a> {
-    fn new(ledger: &'a Tree) -> Self {
+    pub fn new(ledger: &'a Tree) -> Self {
         let claims = ledger.list_open_claims().filter(|claim| claim.is_true);
         let claim_heights = claims.map(|it| ((it.claimant, it.vault_index), it.height)).collect();
         Self { ledger, config: ledger.get_config(), claim_heights }
     }
 
-    fn describe_assignment(&self, claimant: Address, vault: &Vault) -> Holding {
+    pub fn describe_assignment(&self, claimant: Address, vault: &Vault) -> Holding {
         let (parameters, height) = (&self.config.parameters, self.ledger.get_imported_height());
         let (location, claim_height, next_step) =
             match self.claim_heights.get(&(claimant, vault.index)) {

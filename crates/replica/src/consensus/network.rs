@@ -8,13 +8,14 @@ use commonware_cryptography::ChaCha20Poly1305;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::authenticated::lookup::{self, Oracle};
 use commonware_p2p::utils::mux::{self, MuxHandle, Muxer};
-use commonware_p2p::{AddressableManager, AddressableTrackedPeers};
+use commonware_p2p::{AddressableManager, AddressableTrackedPeers, Ingress};
 use commonware_runtime::{Quota, Spawner, Supervisor};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::Map;
-use commonware_utils::{NZU32, NZUsize};
+use commonware_utils::{Hostname, NZU32, NZUsize};
 use rand::RngExt as _;
+use tovana_api::HostPort;
 use tovana_protocol::{MAX_OPERATORS, get_consensus_namespace};
 
 use super::block::MAX_BLOCK_BYTES;
@@ -126,6 +127,17 @@ fn build_config(
     }
 }
 
+fn to_p2p_address(address: &HostPort) -> Option<commonware_p2p::Address> {
+    Some(match *address {
+        HostPort::Socket(address) => address.into(),
+        HostPort::Name(ref name, port) => commonware_p2p::Address::Asymmetric {
+            ingress: Ingress::Dns { host: Hostname::new(name.clone()).ok()?, port },
+            // `bypass_ip_check` makes it unused.
+            egress: SocketAddr::from(([0, 0, 0, 0], 0)),
+        },
+    })
+}
+
 /// Keeps the set of permitted peers equal to the directory, with the committee first.
 async fn track_peers(operator: &Operator, mut oracle: Oracle<PublicKey>) {
     let mut directory = operator.peers.watch_directory();
@@ -135,9 +147,9 @@ async fn track_peers(operator: &Operator, mut oracle: Oracle<PublicKey>) {
         let mut peers = directory.borrow_and_update().clone();
         peers.retain(|peer| peer.address != operator.address);
         peers.sort_by_key(|peer| !view.committee.get_operators().contains(&peer.address));
-        let addresses = peers
-            .iter()
-            .filter_map(|peer| Some((to_public_key(&peer.address)?, peer.p2p_address?.into())));
+        let addresses = peers.iter().filter_map(|peer| {
+            Some((to_public_key(&peer.address)?, to_p2p_address(peer.p2p_address.as_ref()?)?))
+        });
         // The set includes this node, which never dials itself.
         let own_address = SocketAddr::from(([127, 0, 0, 1], 0)).into();
         let own = to_public_key(&operator.address).map(|key| (key, own_address));

@@ -123,7 +123,7 @@ impl Cluster {
         let p2p_address = (!matches!(actor, Actor::Watcher(_))).then(|| (host, 7_001).into());
         let peer = Peer {
             address: actor.get_address(),
-            p2p_address,
+            p2p_address: p2p_address.map(tovana_api::HostPort::Socket),
             url: format!("http://{api_address}"),
         };
         self.peers.send_modify(|peers| peers.push(peer));
@@ -201,7 +201,7 @@ impl Cluster {
             address: node.actor.get_address(),
             role: if node.p2p_address.is_some() { Role::Operator } else { Role::CosigningWatcher },
             api_url: format!("http://{}", node.api_address),
-            p2p_address: node.p2p_address,
+            p2p_address: node.p2p_address.map(Into::into),
         };
         let network = Network {
             version: FormatVersion::V1,

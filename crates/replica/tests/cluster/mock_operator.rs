@@ -51,14 +51,14 @@ fn run_mock_operator(
     let mut config = lookup::Config::local(
         Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
         namespace,
-        peers[index].p2p_address.unwrap(),
+        get_socket_address(&peers[index]).unwrap(),
         NZUsize!(8),
         1 << 20,
         NZUsize!(1_024),
     );
     config.bypass_ip_check = true;
     let addresses = Map::from_iter_dedup(peers.iter().filter_map(|peer| {
-        Some((PublicKey::decode(peer.address.0.to_vec()).ok()?, peer.p2p_address?.into()))
+        Some((PublicKey::decode(peer.address.0.to_vec()).ok()?, get_socket_address(peer)?.into()))
     }));
     let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     let runtime = commonware_runtime::tokio::Config::new().with_storage_directory(directory.path());
@@ -70,4 +70,8 @@ fn run_mock_operator(
         network.start();
         run(channels).await;
     });
+}
+
+fn get_socket_address(peer: &Peer) -> Option<std::net::SocketAddr> {
+    peer.p2p_address.as_ref()?.to_string().parse().ok()
 }

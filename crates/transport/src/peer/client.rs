@@ -1,10 +1,10 @@
 //! The peer directory, and the calling side of a peer request.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::watch;
+use tovana_api::HostPort;
 use tovana_api::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, NetworkId, SecretKey, decode, encode};
 
@@ -33,7 +33,7 @@ pub enum PeerError {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Peer {
     pub address: Address,
-    pub p2p_address: Option<SocketAddr>,
+    pub p2p_address: Option<HostPort>,
     /// The origin of its HTTP routes, such as `http://host:port`.
     pub url: String,
 }
@@ -52,7 +52,7 @@ impl Peers {
     }
 
     /// Adds a peer, or replaces its endpoints. The replica sees the change too.
-    pub fn insert(&self, address: Address, api_url: &str, p2p_address: Option<SocketAddr>) {
+    pub fn insert(&self, address: Address, api_url: &str, p2p_address: Option<HostPort>) {
         let peer = Peer { address, p2p_address, url: api_url.trim_end_matches('/').to_owned() };
         self.directory.send_if_modified(|peers| {
             let is_changed = !peers.contains(&peer);

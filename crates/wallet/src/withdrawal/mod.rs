@@ -110,8 +110,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             rows.iter().map(|row| row.terms.amount).fold(Amount::ZERO, Amount::saturating_add);
         // An operator need front no more than one vault at a time, so larger totals share no base fee.
         let share_count = if total <= max_vault_amount { rows.len() } else { 1 };
-        let fee = self.transport.quote_withdrawal_fee(share_count).await?;
-        let amount = Amount(total.0 / rows.len() as u64);
+        // The one row of a whole balance has yet to be split into parts.
+        let part_count = total.0.div_ceil(self.get_withdrawal_limit().0).max(rows.len() as u64);
+        let amount = Amount(total.0 / part_count);
+        let fee = self.transport.quote_withdrawal_fee(share_count, amount).await?;
         (fee <= amount.max(minimum))
             .then_some(fee)
             .ok_or(ClientError::FeeExceedsAmount { fee, amount })

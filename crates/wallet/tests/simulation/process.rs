@@ -385,7 +385,7 @@ impl Transport for Process {
         Ok(self.world.lock().get_tip())
     }
 
-    async fn quote_withdrawal_fee(&self, _: usize) -> Result<Amount, ClientError> {
+    async fn quote_withdrawal_fee(&self, _: usize, _: Amount) -> Result<Amount, ClientError> {
         Ok(self.genesis.parameters.min_withdrawal_fee)
     }
 

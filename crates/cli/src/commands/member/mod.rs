@@ -8,11 +8,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::Serialize;
+use tovana_client::api::HostPort;
 use tovana_ledger::MemberStatus;
 use tovana_node::NodeAdminClient;
 use tovana_node::membership::{MembershipChange, MembershipStatus};
 use tovana_node::treasury::PaymentCommand;
-use tovana_protocol::Endpoint;
+use tovana_protocol::{Endpoint, Role};
 
 use crate::files::read_json;
 use crate::http_url::parse_http_url;
@@ -44,6 +45,9 @@ enum Command {
         /// Files from `approve`. For a cosigning watcher, and in era 2 for an operator.
         #[arg(long, value_name = "FILE", num_args = 1..)]
         approvals: Vec<PathBuf>,
+        /// Do not ask for confirmation at a terminal if no seat is vacant.
+        #[arg(long, short)]
+        yes: bool,
     },
     /// Lock a bond from the node's account, and become a standing watcher.
     Bond(EndpointArguments),
@@ -93,8 +97,8 @@ struct EndpointArguments {
     #[arg(long, value_parser = parse_http_url)]
     url: String,
     /// Where other operators reach the node's `p2p_listen` port. Operators only.
-    #[arg(long, value_name = "IP:PORT")]
-    p2p_address: Option<SocketAddr>,
+    #[arg(long, value_name = "HOST:PORT")]
+    p2p_address: Option<HostPort>,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -114,7 +118,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Cancel { id } => return run_payment(PaymentCommand::Cancel { id }).await,
         Command::Lookup { id } => return run_payment(PaymentCommand::Lookup { id }).await,
         Command::Status => None,
-        Command::Join { endpoint, approvals } => {
+        Command::Join { endpoint, approvals, yes } => {
+            // Only an operator has a consensus address, and waits for a seat.
+            if endpoint.p2p_address.is_some() {
+                confirm_queueing(&client.get_membership().await?, yes)?;
+            }
             let approvals =
                 approvals.iter().map(|path| read_json(path)).collect::<Result<_, _>>()?;
             Some(MembershipChange::Join { endpoint: endpoint.into(), approvals })
@@ -141,6 +149,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return print_json(&status);
     }
     print_result(format_status(&status))
+}
+
+fn confirm_queueing(status: &MembershipStatus, is_confirmed: bool) -> anyhow::Result<()> {
+    if status.member.is_some() || status.missing_seat_count == 0 {
+        return Ok(());
+    }
+    eprintln!(
+        "No seat is vacant: {} of the operators must leave or fall silent first. The stake is locked \
+         and earns nothing meanwhile, and for certificate_lifetime after `member leave`.",
+        status.missing_seat_count
+    );
+    if is_confirmed { Ok(()) } else { confirm_on_terminal("Lock the stake and wait?") }
 }
 
 impl From<EndpointArguments> for Endpoint {
@@ -171,7 +191,11 @@ fn format_status(status: &MembershipStatus) -> String {
 
 fn describe_seat(status: &MembershipStatus) -> String {
     let left_height = status.standing_watcher.as_ref().map(|watcher| watcher.left_height);
+    let is_operator = status.member.as_ref().is_some_and(|it| it.member.role == Role::Operator);
     match (status.member.as_ref().map(|record| record.status), left_height) {
+        (Some(MemberStatus::Queued), _) if status.missing_seat_count > 0 && is_operator => {
+            format!("queued, until {} of the operators leave", status.missing_seat_count)
+        }
         (Some(status), _) => describe_member_status(status),
         (None, Some(Some(height))) => describe_member_status(MemberStatus::Left { height }),
         (None, Some(None)) => "standing watcher".into(),

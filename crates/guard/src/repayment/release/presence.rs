@@ -35,6 +35,8 @@ struct Record {
     failed_probe_count: u32,
     failure_count: u32,
     refusal_count: u32,
+    /// The tip of its first exclusion since it last signed.
+    first_exclusion_height: Option<BaseHeight>,
     exclusion_end_height: BaseHeight,
 }
 
@@ -51,6 +53,7 @@ impl SignerPresence {
         record.failure_count += 1;
         record.refusal_count += u32::from(is_refusal);
         if record.refusal_count >= MAX_REFUSAL_COUNT || record.failure_count >= MAX_FAILURE_COUNT {
+            record.first_exclusion_height.get_or_insert(tip);
             record.exclusion_end_height = tip.add_blocks(EXCLUSION_BLOCKS);
         }
     }
@@ -80,6 +83,18 @@ impl SignerPresence {
                 || (record.failed_probe_count >= MIN_FAILED_PROBE_COUNT
                     && record.absence_height.is_some_and(is_lasting))
         })
+    }
+
+    /// Lists the signers whose lasting fault began at least `min_age_blocks` ago, in ascending order.
+    pub fn list_lasting_faults(&self, min_age_blocks: u32, tip: BaseHeight) -> Vec<Address> {
+        let is_old = |record: &Record| {
+            let is_excluded = tip < record.exclusion_end_height;
+            let heights =
+                [record.absence_height, record.first_exclusion_height.filter(|_| is_excluded)];
+            heights.into_iter().flatten().any(|it| tip.count_blocks_since(it) >= min_age_blocks)
+        };
+        let records = self.0.iter().filter(|(signer, _)| self.has_lasting_fault(signer, tip));
+        records.filter(|(_, record)| is_old(record)).map(|(signer, _)| *signer).collect()
     }
 
     /// Leaves the operators with a lasting fault out of new vaults, as far as a quorum remains.
@@ -131,7 +146,32 @@ mod tests {
         assert_eq!(list_signing_operators(&presence, MAX_FAILURE_COUNT), [0, 2, 3]);
     }
 
-    /// A lasting fault makes the other operators lock their capital in Claims.
+    #[test]
+    fn age_of_an_absence_counts_from_its_start_and_ends_with_one_answer() {
+        let (mut presence, signer) = (SignerPresence::default(), Operator(1).get_address());
+        for start in [100, 2_000] {
+            (0..MIN_FAILED_PROBE_COUNT)
+                .for_each(|_| presence.record_probe(signer, false, BaseHeight(start)));
+            assert_eq!(presence.list_lasting_faults(1_440, BaseHeight(start + 1_439)), []);
+            assert_eq!(presence.list_lasting_faults(1_440, BaseHeight(start + 1_440)), [signer]);
+            presence.record_probe(signer, true, BaseHeight(start + 1_440));
+            assert_eq!(presence.list_lasting_faults(0, BaseHeight(start + 1_440)), []);
+        }
+    }
+
+    #[test]
+    fn refusal_is_a_day_old_only_if_it_recurs_after_the_exclusion() {
+        let (mut presence, signer) = (SignerPresence::default(), Operator(1).get_address());
+        (0..MAX_REFUSAL_COUNT).for_each(|_| presence.record_failure(signer, true, BaseHeight(0)));
+        assert_eq!(presence.list_lasting_faults(0, BaseHeight(0)), [signer]);
+        for tip in [1_439, 1_440].map(BaseHeight) {
+            assert_eq!(presence.list_lasting_faults(1_440, tip), []);
+        }
+        presence.record_failure(signer, true, BaseHeight(1_450));
+        assert_eq!(presence.list_lasting_faults(1_440, BaseHeight(1_450)), [signer]);
+    }
+
+    /// A lasting fault leaves the signer out of new vaults.
     #[test]
     fn single_failed_probes_are_no_lasting_fault_however_fast_blocks_come() {
         let (mut presence, signer) = (SignerPresence::default(), Operator(1).get_address());

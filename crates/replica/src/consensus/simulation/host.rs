@@ -72,7 +72,7 @@ impl Host {
     ) {
         let describe_peer = |index: u16| Peer {
             address: Actor::Operator(index.into()).get_address(),
-            p2p_address: Some(([127, 0, 0, 1], index).into()),
+            p2p_address: Some(tovana_api::HostPort::Socket(([127, 0, 0, 1], index).into())),
             url: format!("http://127.0.0.1:{index}"),
         };
         let (state, key) = (fixture.ledger.state.clone(), self.get_actor().derive_key());
