@@ -105,7 +105,7 @@ groups:
         expr: tovana_unsettled_data_percent > 50
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "Unsettled data is at {{ $value }}% of its limit, and payments are rationed above 62%; a watcher may have stopped attesting" }
+        annotations: { summary: "Unsettled data is at {{ $value }}% of its limit, and payments are rationed above 75%; a watcher may have stopped attesting" }
       - alert: TovanaLiquidity
         expr: tovana_unaffordable_withdrawals > 0
         for: 10m

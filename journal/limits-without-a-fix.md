@@ -15,4 +15,4 @@ These are arguments by a model, not proofs.
 | A stranger who challenges trusts its lender | **Only in part.** The bond's return could be presigned. But a Reject needs the claimant's signature, and a guilty claimant signs none, so a latecomer must use a channel whose secrets another has held. A standing watcher trusts nobody. |
 | One key signs the simulated base ledger's finality | **Yes, and it was not built.** The guest could verify proof of work, or a committee's signatures. That is another base ledger. |
 | The side log is never pruned | **Yes, and it was not built.** A new watcher needs the whole log only because it trusts no state root. A validity proof of settlement would replace the log. A snapshot that members sign would too, but the new watcher would then depend on an earlier honest one. |
-| An exit takes funds that an unsettled log had spent | **Yes, after a total outage, with [a seal](seal.md).** [The argument against a fix](bug-deferred-actions-single-pass.md#an-exit-of-funds-that-the-log-had-spent) holds only if a node that lacks the block is up. |
+| An exit takes funds that an unsettled log had spent | **Yes, after a total outage, with [a seal](seal.md).** **No** if only a member that lacks the block is up, by [a proof](receipts-against-exits.md). |

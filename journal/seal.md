@@ -106,7 +106,7 @@ The first row of the table above runs with no return delay, which only helps the
 
 | First design | As built | Why |
 |---|---|---|
-| Each member may name one prefix. | Anyone may name any number. | The schedule keeps only the longest complete prefix, so the work of a step does not depend on their number. The slots needed a signer and the seats, and let a quorum outgrow the watcher's one prefix. The price is one record for each transaction, as for other tags. |
+| Each member may name one prefix. | Anyone may name any number. | The schedule keeps only the longest complete prefix, so the work of a step does not depend on their number. The slots needed a signer and the seats, and let a quorum outgrow the watcher's one prefix. Each of their tags removes the records of two earlier tags whose checkpoint is no longer pending, so at most about 360,000 tags have records. |
 | The void cuts the checkpoint short. | The prefix takes a new index. | Attestations and the fronting audit assume that an index never changes its log. |
 | A prefix is smaller than its checkpoint. | Only its segment count must be lower. | A quorum can understate the checkpoint's bytes and imports. |
 | The idle deadline needs a seal of the first uncovered height. | It needs a seal of the height `T` before it. | Otherwise a seal of any height but a posted one can serve a later outage: the log covers `h`, receipts resume, and the next uncovered height is already sealed. Now a seal at age `a` permits only deadlines within `T − a`, for which receipts have stopped. So the watcher seals one height, and never searches for posted ones. |

@@ -13,24 +13,29 @@ The design speaks of one watcher. A real node is two processes: the replica hold
 |---|---|
 | Wait for it | A quorum that can crash or hang the replica stops every exit. `replica_faults.rs` promises the opposite. |
 | The guard stores each signed block and its checkpoint | Exact, but it puts a second process and a second sync on every receipt. [Custody](custody.md) rejected that. |
-| **Seal once it has been silent for `challenge_window` since receipts stopped** | Selected. Exits keep their deadline. A bug that stops every replica for 35 hours, while a guard keeps running, gives era 2's reordering. The `ReplicaDown` alert comes in 5 minutes, and stopping the guard prevents it. |
+| Seal once it has been silent for `challenge_window` since receipts stopped | Built first. A block that crashed every replica for 35 hours then reordered the last receipts, although they were on the watcher's disk. |
+| Start the replica in a mode that only serves its log | Whatever kills or stops every replica process stops that one too. |
+| The guard stops the replica, and opens its log | It interrupts a slow recovery, and the replica cannot return while the guard holds the lock. |
+| **The guard opens a copy of the log** | Selected. Tables and blobs are hard links, so only the journals take space. The replica is not touched. |
 
-The silent blocks are summed, and need not be consecutive. Otherwise a replica that answers once an hour would post no data and still hold the seal back.
+The guard copies the log once the replica has been silent for a minute, and again every hour. Checkpoints, prefixes and downloads then read the copy whenever the replica does not answer.
+I first took the copy only when receipts had stopped. The process test then hung, because settlement needed an earlier checkpoint's data from the replica, and so never reached that height.
+A copy that is taken during a compaction may not open, and is taken again a minute later. The timeout of `challenge_window` remains only for files that never open, which is a lost disk.
+Those blocks are summed, and need not be consecutive. Otherwise a replica that answers once an hour would post no data and still hold the seal back.
 
 ## Proof of a faulty quorum
 
 | Option | Result |
 |---|---|
 | Any void that leaves the custody log unsettled | Simple, but an absence or an attacker's bids would then reorder receipts. |
-| Read each pending checkpoint's segments, as the fronting audit does | Up to 6 GB for each report. |
-| **Compare roots, and let the guard's download and the schedule show the rest** | Selected. |
+| Compare roots, and let the guard's download and the schedule show the rest | Built first. It needed a case for each kind of lie, and [three reviews](#checkpoints-that-kept-a-watcher-from-sealing) each found more. |
+| Seal after a fixed number of blocks in which the node was up and not outbid | One rule, but a void after a short outbidding must restart the count, which an attacker can then do for ever. Any bug in posting would also reorder receipts. |
+| **Check each header against the log's own segments** | Selected. It reads up to 6 GB once, and only while an exit is overdue. |
 
-A false header matters only if it keeps the log from settling, and each way to do that has a cheap sign:
+From the settled log, through each pending checkpoint within the custody log, to the custody log's own header, every increment must have its stated root and size. The fronting audit weighs segments with the same function.
+If all are true, the data fits the watcher's posts, and a prefix replaces any longer checkpoint. The only other proof is that settlement refuses the node's own checkpoint or prefix, which covers false heights and committees.
 
-- A fork has another root.
-- An understated size ends the guard's download, so the stored bytes exceed the header's.
-- An overstated size or height, a false committee or a slashed one makes the schedule refuse the node's own checkpoint or prefix.
-- A withheld header of an old committee that runs past the end of its epoch leaves the node only a prefix that is shorter than its custody.
+A node also stops waiting once it has been up for 30 days since the exit was posted. A faulty operator can seal by then, so a longer wait protects nothing, and no attack that remains unknown can block exits for ever.
 
 The proof is stored with the custody log that it excuses, so it ends when the node signs a longer one. The design kept it for good. It is collected from `h` + 1,260, when receipts stop, and not only from `h` + 2,100.
 Otherwise a quorum could let its fork become void at `h` + 2,000, and follow it with a longer withheld checkpoint that proves nothing.
@@ -54,11 +59,43 @@ It does the same for a checkpoint that it holds but could not post, which may be
 
 A quorum could fill the log with 42 GB after a fronted withdrawal, demand all of it late, and take what was fronted once the checkpoint was void. Two changes end that:
 
-- An operator fronts only under a checkpoint within the first 6 GB of unsettled data. One node posts that in 120 blocks, at 128 slots a block.
+- An operator fronts only under checkpoints that it could post alone.
 - Once half of `max_availability_delay` is left, every node posts those checkpoints, whoever is on duty. The rounds of stripes cover all demanded data, so a quorum could make them last until the deadline.
 
-Operators keep their adaptive share of the slots there, because their bids escalate and 13 of them at 128 slots would outbid each other. A watcher takes 128 at a capped fee.
-The cost is that a network with no early settlement fronts nothing above about 900 transfers a second. The large case was not run on processes.
+The first version allowed 6 GB in all, which stopped fronting above 900 transfers a second while a watcher lagged. A model that did not write it also found, by reading, that operators could not post even that much:
+
+| Fault | Effect |
+|---|---|
+| An operator's quota shrank when a block had many data outputs, whoever's they were. | Cheap filler transactions held it at 6 slots, which is 0.6 GB in 240 blocks. |
+| All operators posted the same checkpoint at once, and saw each other's posts only 6 blocks later. | Thirteen posted about as fast as one with 19 slots: 1.8 GB. |
+| A post holds 8,192 operations, and an empty one weighs 4 bytes. | Such a log takes 8.6 times the posts that its size suggests. It is now a false header, because honest operators vote for no operation that short. |
+
+No rule's constant was in the way, because each checkpoint has its own deadline. The limit is now a token bucket of 6 GB that refills by 45 MB a block, which is 3,260 keyed payments a second for any length of time.
+An operator posts up to 250 transactions a block. It gives each stripe a random delay of up to 120 blocks, so that its share doubles every 20 blocks. The pace depends only on the height.
+
+| Rejected pace | Why |
+|---|---|
+| Follow the count of missing segments | A quorum fakes progress with tiny segments. |
+| Each operator posts at the rate that it would need alone | Thirteen need 830 slots a block from the start. |
+
+A model of the posts, with 12 hours of the steady flow, the burst at three different heights, and posts that are only two thirds full, gives the most blocks that a post is overdue. The limit is 240.
+
+| Operators | 1 | 2 | 4 | 13 | 40 |
+|---|---|---|---|---|---|
+| Burst alone | 159 | 143 | 128 | 103 | 105 |
+| With the flow, worst of three | 196 | 180 | 176 | 158 | 148 |
+| Full blocks in that case, at most | 0 | 330 | 395 | 388 | 487 |
+
+I expected the random delays to keep blocks from filling, and they do not. Operators then outbid each other, so their cap for these posts is one vault's amount divided by the number of posts up to that checkpoint, and at most `challenge_reward`.
+An attacker must buy only the blocks that are spare: 81 at 650,000 a slot for the burst, which is 1.6 vaults, and 44 at about 100,000 with the flow, which is 0.13. Hundreds of vaults are the price only up to 100 posts. No operator could have paid that rate for more.
+
+A model that did not write this found two more faults. The cap first counted later checkpoints, which a quorum can add with no data. And each batch started at the base fee again, so an attacker bought every other block for almost nothing,
+which was so in the first version too. A batch that misses a full block now doubles the next one's least bid. None of this ran on processes with large data.
+
+At 10,000 keyed payments a second, 138 MB a block exceed the base ledger's 120 MB. So that rate needs attestations under any rule. With them, about 27 blocks or 3.7 GB are pending, and operators front.
+The watcher's custody also counts the 6 to 22 blocks before a checkpoint is imported, which makes 4.6 to 6.8 GB, so at that rate some receipts take the operators' custody.
+
+Rationing began at 26.25 GB, or 2,600 keyed payments a second for 12 hours. That was the mempool's reserve of 3/8, and no rule. With a quarter it begins at 31.5 GB, or 3,070 a second.
 
 ## Resuming after three days
 
@@ -72,7 +109,7 @@ The invariant is this: whatever checkpoints and demands others post, the watcher
 So each demanded checkpoint that starts below the custody length must be posted whole, get the custody log as a prefix, or be proof. And while the admitted log is shorter, the watcher must post a checkpoint that ends the gap, or see it refused.
 A model that did not write the code found the first two violations by reading, and a second one found the other three. Each could block exits for ever.
 
-| Attack | Cause | Fix |
+| Attack | Cause | First fix |
 |---|---|---|
 | A checkpoint is longer than the replica's log, and only the guard can download it. One operator with the last block suffices. | The planner expected the guard to post it, and the guard took it for a fork. | Both use `is_in_replica`. Comparing lengths would miss a replica with a gap in its log. |
 | A checkpoint of exactly the custody log states over 6 GB. | Urgent posting skipped it, and a prefix must be shorter. | A watcher's urgent posts cover every checkpoint within its custody, whatever size it states. |
@@ -80,18 +117,26 @@ A model that did not write the code found the first two violations by reading, a
 | The first unsettled header states a future base height. | The backlog never became due, so the watcher posted no checkpoint. | The backlog is at least as old as the node's first sight of it. |
 | Headers state base heights that are too low. | The backlog was divided into tiny or refused parts, while the proof checked the head. | A watcher's first part is its custody log, and the proof checks the checkpoint that it posts. |
 
-The review proposed to count the second case as proof. That is unsafe: a log that was signed before era 3, or while the guard lagged, can exceed 6 GB under true headers, and a stranger's demand would then cause an early seal.
-The fixes add no kind of proof. The first case has none for a prefix that stops at the end of an epoch, because the committee may have been elected again. It then costs one void for each epoch of the custody log.
+A third model reviewed those fixes by reading, and found that they left these attacks.
 
-The simulation covers the first two cases, and a test of the checkpoint duty covers the fourth. The third and fifth are argued, and have no test. Two limits remain, also by reading:
+| Attack | Cause |
+|---|---|
+| The quorum lets an overstated checkpoint settle, and keeps that offset in its headers. The watcher signs 40 GB. | The custody limit subtracted a stated size from a measured one. It now takes the larger of both for the head. |
+| The log has empty operations. | Its 6 GB take 133,000 posts, and the watcher has 31,000. |
+| The slow peer serves the watcher's own checkpoint, after one timeout of the replica. | The request in the other loop found that download active, and did nothing. |
+| The guard can download a longer checkpoint of an old committee. | A prefix ends with its committee, so each change in the custody log cost one void. A withheld one counted as proof, which was wrong if an honest committee had been elected again. |
 
-- An operator's custody has no size limit, so the second attack can still stop an operator's seal, which matters only once every watcher is gone.
-- A withheld checkpoint counts as proof if its prefix stops at the end of an epoch. That is wrong if an honest committee was replaced and elected again while nothing was checkpointed.
+Four rules replace the first three fixes and close these attacks:
+
+- The [check of each header](#proof-of-a-faulty-quorum) makes any false size a proof. A true size above 6 GB is none, as the second review had warned.
+- A watcher names its custody log as a prefix of every demanded checkpoint that is longer, whoever has the data.
+- A watcher signs no block of a new committee until a checkpoint has the change. Receipts take the operators' custody for those 20 blocks or so.
+- A round of downloads ends after two minutes.
 
 ## Tests
 
 `guard/tests/simulation/outages` runs the three state machines on the real schedule with the default parameters, against total outages and against a quorum that withholds, forks or overstates.
-It fails without each of seven rules: the wait for the custody log, the uptime, the prefix, the custody limits, the proof of a fault, the check of the replica's log and the posting of the custody log. It has no fees and no data volume, and it models the replica's proof of a fault.
+It fails without each of seven rules: the wait for the custody log, the uptime, the prefix, the custody limits, the proof of a fault, the prefix of a downloaded checkpoint and the check of sizes. It has no fees and no data volume.
 The scenarios `total-outage` and `forked-quorum` run the real nodes.
 
 Two mistakes showed in the tests. The node first named no prefix of a withheld checkpoint that was shorter than its custody log, so the blocks below a conflict waited for another checkpoint. And the simulation first passed without the wait for

@@ -35,9 +35,6 @@ pub trait SideChain: Send + Sync {
 
     /// Completes once the replica has reported a head, however old.
     fn wait_for_head(&self) -> BoxFuture<'_, ()>;
-
-    /// Returns the segment count of the log in this node's custody, or 0 if the replica does not answer.
-    fn fetch_custody_count(&self) -> BoxFuture<'_, u64>;
 }
 
 /// The first source of the data of checkpoints.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tokio::sync::Mutex;
 use tokio::task::block_in_place;
+use tovana_archive::Archive;
 use tovana_chain::HALT_EVIDENCE_FILE;
 use tovana_guard::Guard;
 use tovana_protocol::{Action, Receipt, Role, SignedAction};
@@ -13,6 +14,7 @@ use tovana_transport::peer::Peers;
 use crate::checkpoint::seal::SealStatus;
 use crate::deposit::Deposits;
 use crate::genesis::{build_genesis_loader, read_balances_file};
+use crate::link::log_copy::LogCopier;
 use crate::link::messages::GetNonce;
 use crate::replica_process::get_follower_directory;
 use crate::treasury::Payments;
@@ -27,6 +29,7 @@ pub struct Context {
     pub(crate) nonce_lock: Arc<Mutex<()>>,
     pub(crate) payments: Arc<Payments>,
     pub(crate) seal_status: Arc<SealStatus>,
+    pub(crate) log_copier: Arc<LogCopier>,
 }
 
 impl Context {
@@ -44,8 +47,10 @@ impl Context {
         std::fs::remove_file(get_follower_directory(data_directory).join(HALT_EVIDENCE_FILE)).ok();
         let deposits = Arc::new(Deposits::new(&guard.genesis));
         let payments = Arc::new(Payments::new(data_directory));
+        let archive = Archive::open(&config.archive, guard.network_id, data_directory, None)?;
+        let log_copier = Arc::new(LogCopier::new(data_directory, archive));
         let (nonce_lock, seal_status) = Default::default();
-        Ok(Self { guard, replica, deposits, nonce_lock, payments, seal_status })
+        Ok(Self { guard, replica, deposits, nonce_lock, payments, seal_status, log_copier })
     }
 
     /// Returns the role of the seat whose duties this process performs.

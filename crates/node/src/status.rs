@@ -39,7 +39,7 @@ pub struct NodeStatus {
     pub import_lag_blocks: u32,
     /// Final base blocks that this node's settlement has not executed.
     pub settlement_lag_blocks: u32,
-    /// Of the limit at which receipts stop. Above 62, nodes ration operations.
+    /// Of the limit at which receipts stop. Above 75, nodes ration operations.
     #[serde(default)]
     pub unsettled_data_percent: u64,
     /// For a watcher that must renew its lease, as of the last final block that it has read.

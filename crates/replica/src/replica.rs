@@ -8,7 +8,6 @@ use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
-use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
@@ -255,20 +254,7 @@ impl Replica {
         self.chain.log.get_segment(index)
     }
 
-    /// Returns the first certified header whose log holds segment `index`.
-    pub fn get_covering_header(
-        &self,
-        index: u64,
-    ) -> Result<Option<tovana_protocol::CertifiedHeader>, StoreError> {
-        Ok(self.chain.log.list_headers(index).next().transpose()?.map(|record| record.certified))
-    }
-
     pub fn get_committee(&self, epoch: u64) -> Option<Committee> {
         self.chain.get_committee(epoch)
-    }
-
-    /// Returns the last header of `epoch`, and the next committee. A checkpoint must stop there.
-    pub fn get_epoch_end(&self, epoch: u64) -> Option<CommitteeChange> {
-        self.chain.get_committee_change(epoch)
     }
 }

@@ -24,7 +24,7 @@ const PHASE_DURATION: Duration = Duration::from_secs(3);
 const SENDER_COUNT: u64 = 16;
 const MIN_RECEIPT_COUNT: usize = 200;
 
-fn sign_transfer(devnet: &Devnet, sender: u64, nonce: u64) -> SignedAction {
+pub fn sign_transfer(devnet: &Devnet, sender: u64, nonce: u64) -> SignedAction {
     let accounts = devnet.config.get_accounts();
     let recipient = accounts.derive_account_key(SENDER_COUNT).get_address();
     let (network_id, key) =

@@ -19,7 +19,9 @@ use tovana_harness::scenarios::build_short_parameters;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::NodeStatus;
+use tovana_protocol::base::Tag;
 
+use crate::custody::sign_transfer;
 use crate::dispute_adversary::file_claims;
 use crate::dispute_steps::{
     BLOCK_INTERVAL, CHEATER, TIMEOUT, build_config, deposit_vault, finalize_spend,
@@ -171,6 +173,74 @@ async fn watcher_guards_while_each_replica_is_killed() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn watcher_guards_while_its_replica_hangs_and_then_replaces_it() -> Result<()> {
     check_guarding(async |devnet| signal_replicas(devnet, Signal::STOP).await, |_| Ok(())).await
+}
+
+/// Returns the first height from `start` on with a tag that satisfies `predicate`.
+async fn find_tag_height(
+    network: &Network,
+    start: u32,
+    predicate: impl Fn(&Tag) -> bool,
+) -> Result<Option<u32>> {
+    for height in start..=network.devnet.base.get_tip_height().await?.0 {
+        if network.list_tags(height).await?.iter().any(&predicate) {
+            return Ok(Some(height));
+        }
+    }
+    Ok(None)
+}
+
+/// Every replica crashes before a checkpoint of the last receipt, and only the watcher's guard stays up.
+#[tokio::test(flavor = "multi_thread")]
+async fn guard_settles_the_last_receipt_without_its_replica_before_it_seals() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let mut config = fixture.options.build_devnet_config();
+    (config.parameters, config.has_challenging_operators) = (build_short_parameters(), false);
+    let network = Network::start(config).await?;
+    let (devnet, parameters) = (&network.devnet, &network.devnet.network.genesis.parameters);
+    let client = network.client.clone().with_timeout(TIMEOUT);
+    let receipt = client.submit(&sign_transfer(devnet, 0, 0).into()).await?;
+    network.wait_for_execution(WATCHER, &receipt).await?;
+    devnet.kill_nodes(&devnet.list_operators());
+    let signed = client.restrict_to_watchers()?.get_receipt(receipt.operation.compute_id()).await?;
+    let index = signed.context("the watcher lacks the receipt")?.proof.segment_proof.leaf_index;
+    let has_receipt = |tag: &Tag| matches!(tag, Tag::Checkpoint(it) if it.certified_header.header.segment_count > index);
+
+    let script = async {
+        check_admin_port(devnet).await?;
+        devnet.base_admin.drop_transactions(None).await?;
+        devnet.broadcast_tag(&Tag::Operations(Vec::new())).await?;
+        let start = devnet.base_admin.mine_blocks(1).await?;
+        let margin_blocks = parameters.get_settlement_delay() - parameters.confirmations;
+        devnet.mine_without_absence(parameters.inclusion_timeout - margin_blocks).await?;
+        wait_until("the guard checkpoints the receipt", TIMEOUT, async || {
+            Ok(devnet.list_mempool_tags().await?.iter().any(has_receipt)
+                || find_tag_height(&network, start, has_receipt).await?.is_some())
+        })
+        .await?;
+        devnet.mine_without_absence(margin_blocks + parameters.availability_window).await?;
+        let is_seal = |tag: &Tag| matches!(tag, Tag::Seal(_));
+        let seal_height = wait_for("the guard seals", TIMEOUT, async || {
+            let tip = devnet.base_admin.mine_blocks(1).await?;
+            wait_for_watcher_status(devnet, "the guard has the tip", |status: &NodeStatus| {
+                status.base_tip_height.0 >= tip
+            })
+            .await?;
+            find_tag_height(&network, start, is_seal).await
+        });
+        let seal_height = seal_height.await?;
+        let checkpoint_height = find_tag_height(&network, start, has_receipt).await?;
+        assert!(checkpoint_height.is_some_and(|height| height < seal_height));
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        result = signal_replicas(devnet, Signal::KILL) => panic!("the fault ended with {result:?}"),
+        result = script => result.unwrap(),
+    }
+    let watcher = devnet.connect_node(WATCHER)?;
+    wait_until("the receipt has settled", TIMEOUT, async || {
+        Ok(watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.segment_count > index)
+    })
+    .await
 }
 
 /// Leaves a file in place of each directory too, which no repair of the replica expects.

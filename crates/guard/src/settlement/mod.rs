@@ -9,7 +9,7 @@
 //! | `demand-grant` | Lets each new cosigning watcher demand at no price |
 //! | `data-posting` | Posts demanded data |
 //!
-//! [`sealing`] and [`prefix`] decide for services of the node, which need the replica's log.
+//! [`sealing`], [`log_audit`] and [`prefix`] decide for services of the node, which need the replica's log.
 
 mod archive;
 mod data;
@@ -17,6 +17,7 @@ mod demand;
 mod duty;
 mod execution;
 mod handle;
+pub mod log_audit;
 mod maintenance;
 mod posting;
 pub mod prefix;
@@ -27,7 +28,7 @@ mod snapshots;
 pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};
 pub use handle::{GenesisLoader, SettledView, SettlementHandle};
-pub use posting::{is_in_replica, is_solo_postable, needs_urgent_posting, post_prefix_data};
+pub use posting::{is_in_replica, list_solo_postable, post_prefix_data};
 
 use crate::{Guard, Service};
 

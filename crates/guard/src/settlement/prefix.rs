@@ -7,7 +7,7 @@ use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
 use tovana_protocol::Parameters;
 use tovana_state::ReadStore;
 
-use super::{Duty, get_round_blocks, is_solo_postable};
+use super::{Duty, get_round_blocks};
 
 /// What a node knows besides the schedule.
 #[derive(Clone, Copy)]
@@ -46,8 +46,9 @@ impl PrefixPlanner {
         }
         let (posted_count, max_count) =
             (count_posted_segments(records, checkpoint), checkpoint.segment_count - 1);
+        // Only the data in custody is measured, so a longer checkpoint may take any time to post.
         let is_postable =
-            is_stored && is_in_replica && is_solo_postable(records, parameters, checkpoint);
+            is_stored && is_in_replica && checkpoint.segment_count <= self.custody_count;
         let custody_count = self.custody_count.min(max_count);
         if !is_postable && custody_count > posted_count {
             return Some(custody_count);

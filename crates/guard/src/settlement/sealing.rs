@@ -3,7 +3,8 @@
 //! Forced imports overtake every receipt that has not settled. So a node seals only once:
 //!
 //! 1. the inclusion deadline is so near that no receipt can be issued;
-//! 2. the log in its custody has settled, or a faulty quorum provably keeps it from settling;
+//! 2. the log in its custody has settled, or a faulty quorum provably keeps it from settling, or the
+//!    node has tried for so long that any operator could seal;
 //! 3. it has been up for `inclusion_timeout`, in which nodes that returned later settle their logs.
 //!
 //! `journal/seal.md` has the reasons.
@@ -27,14 +28,14 @@ pub struct SealerRecord {
 /// The state of the longest log for which this node has signed custody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CustodyReport {
-    /// The replica does not answer, so this node can post no checkpoint.
+    /// The replica does not answer and its files cannot be read, so this node can post no checkpoint.
     Unavailable,
     /// Settlement has executed it, or a takeover or a rollback has removed it, or there is none.
     Settled,
     Unsettled {
         log: LogId,
-        /// Whether a checkpoint conflicts with the replica's log or understates its size, or
-        /// settlement refuses a certified header that would let `log` settle.
+        /// Whether a header [misstates](super::log_audit) a part of `log`, or settlement refuses
+        /// a certified header that would let `log` settle.
         has_fault_proof: bool,
     },
 }
@@ -54,7 +55,10 @@ pub enum SealDelay {
          checkpoints, data posts and base coins"
     )]
     Custody(u64),
-    #[error("the replica does not answer, and may hold receipts that have not settled")]
+    #[error(
+        "the replica does not answer and its log cannot be read, but it may hold receipts that have \
+         not settled; repair the files under data_dir/replica"
+    )]
     Replica,
 }
 
@@ -63,7 +67,7 @@ pub struct Sealer {
     record: SealerRecord,
     /// The settled height of the last report, while the inclusion deadline is near.
     report_height: Option<BaseHeight>,
-    /// The blocks near the inclusion deadline in which the replica did not answer.
+    /// The blocks near the inclusion deadline in which the log could not be read.
     unavailable_blocks: u32,
 }
 
@@ -151,7 +155,13 @@ impl Sealer {
         if height < first_height {
             return Err(SealDelay::Uptime(first_height));
         }
-        custody_result.map(|()| Some(sealed_height))
+        // A faulty operator could seal by now, so no attack on the log can block exits for longer.
+        let posted_height = BaseHeight(deadline.0 - parameters.inclusion_timeout);
+        let waited_blocks = height.count_blocks_since(posted_height.max(self.record.uptime_start));
+        if waited_blocks < parameters.get_operator_seal_age() {
+            custody_result?;
+        }
+        Ok(Some(sealed_height))
     }
 
     fn reset_reports(&mut self) {
@@ -174,7 +184,7 @@ impl Sealer {
                 let is_abandoned = self.record.abandoned_log == Some(log);
                 is_abandoned.then_some(()).ok_or(SealDelay::Custody(log.segment_count))
             }
-            // A quorum may be able to stop the replica, and must not thereby stop exits.
+            // The log is lost unless the files are repaired, and then no wait lets it settle.
             CustodyReport::Unavailable => {
                 self.unavailable_blocks += height.count_blocks_since(previous_height);
                 let has_timed_out = self.unavailable_blocks >= parameters.challenge_window;
@@ -228,6 +238,15 @@ mod tests {
         assert_eq!(find_first_seal(Actor::Operator(0), 1_000, report), (44_200, 1_000));
         let idle_deadline = 4 * Parameters::default().inclusion_timeout;
         assert_eq!(find_first_seal(watcher, 0, report).0, idle_deadline - 540);
+    }
+
+    /// The node has no proof, as when a quorum gives an operator more data than it can post.
+    #[test]
+    fn log_that_never_settles_delays_a_seal_by_30_days_at_most() {
+        let report = CustodyReport::Unsettled { log: LogId::default(), has_fault_proof: false };
+        for actor in [Actor::Watcher(0), Actor::Operator(0)] {
+            assert_eq!(find_first_seal(actor, 1_000, report).0, 44_200);
+        }
     }
 
     #[test]

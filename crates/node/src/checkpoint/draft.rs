@@ -1,19 +1,20 @@
-//! Builds checkpoints in the replica process, for the guard to post.
+//! Builds checkpoints from the replica's log, for the guard to post.
 
 use std::ops::Range;
 
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_guard::side_chain::LogId;
+use tovana_guard::settlement::log_audit::{LogEnd, weigh_postable_segment};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::LogPosition;
 use tovana_protocol::base::Checkpoint;
 use tovana_protocol::{Address, Amount, BaseHeight, CertifiedHeader, merkle};
-use tovana_replica::{Replica, View};
+use tovana_replica::{CertifiedLog, StoredLog, View};
 
 use super::Backlog;
 use super::expedited::WaitingWithdrawals;
-use crate::link::messages::{FindConflict, GetBacklog, GetCustodyLog, ProveCheckpoint};
+use crate::link::log_copy::LogQuery;
+use crate::link::messages::{CheckIncrement, GetBacklog, GetCustodyLog, ProveCheckpoint};
 use crate::replica_process::ReplicaContext;
 
 /// Bounds the work of one call during a mass exit.
@@ -41,7 +42,7 @@ pub(crate) fn find_backlog(
     view: &View,
     GetBacklog { start }: GetBacklog,
 ) -> anyhow::Result<Option<(Backlog, Vec<Address>)>> {
-    let draft = draft_checkpoint(&context.replica, view.certified.clone(), start)?;
+    let draft = draft_checkpoint(&context.replica.get_stored_log(), view.certified.clone(), start)?;
     Ok(draft.map(|Draft { backlog, .. }| {
         let withdrawals = find_waiting_withdrawals(context, view, backlog.start_count);
         (Backlog { withdrawals, ..backlog }, view.committee.get_operators().to_vec())
@@ -65,9 +66,9 @@ fn find_waiting_withdrawals(
     Some(WaitingWithdrawals { arrival_height, fees })
 }
 
-/// Returns `None` if the replica's log up to `newest` does not extend `start`.
+/// Returns `None` if `log` up to `newest` does not extend `start`.
 fn draft_checkpoint(
-    replica: &Replica,
+    log: &impl CertifiedLog,
     newest: Option<CertifiedHeader>,
     start: LogPosition,
 ) -> anyhow::Result<Option<Draft>> {
@@ -75,14 +76,14 @@ fn draft_checkpoint(
     let Some(newest) = newest.filter(|newest| newest.header.segment_count > start_count) else {
         return Ok(None);
     };
-    if !replica.follows_log(start.log.compute_root(), start_count)? {
+    if !log.follows_log(start.log.compute_root(), start_count)? {
         return Ok(None);
     }
-    let first = replica.get_covering_header(start_count)?;
+    let first = log.get_covering_header(start_count)?;
     let first = first.with_context(|| format!("no header covers segment {start_count}"))?.header;
     // Only the committee that the previous checkpoint named can certify this one.
-    let epoch_end = replica.get_epoch_end(first.epoch).map(|end| end.certified_header);
-    let end = (epoch_end.filter(|end| end.header.segment_count <= newest.header.segment_count))
+    let end = (log.get_epoch_end(first.epoch)?)
+        .filter(|end| end.header.segment_count <= newest.header.segment_count)
         .unwrap_or(newest);
     let end_count = end.header.segment_count;
     let backlog =
@@ -92,14 +93,14 @@ fn draft_checkpoint(
 
 /// Returns the first header that imports `height`, among those that cover the segments at `indexes`.
 fn find_importing_header(
-    replica: &Replica,
+    log: &impl CertifiedLog,
     mut indexes: Range<u64>,
     height: BaseHeight,
 ) -> anyhow::Result<Option<CertifiedHeader>> {
     let mut found = None;
     while !indexes.is_empty() {
         let index = indexes.start.midpoint(indexes.end);
-        match replica.get_covering_header(index)?.filter(|it| it.header.base_height >= height) {
+        match log.get_covering_header(index)?.filter(|it| it.header.base_height >= height) {
             Some(certified) => (found, indexes.end) = (Some(certified), index),
             None => indexes.start = index + 1,
         }
@@ -107,56 +108,66 @@ fn find_importing_header(
     Ok(found)
 }
 
-pub(crate) fn prove_checkpoint(
-    context: &ReplicaContext,
-    view: &View,
+pub(super) fn prove_checkpoint(
+    log: &impl CertifiedLog,
     request: ProveCheckpoint,
 ) -> anyhow::Result<Option<Checkpoint>> {
+    let Some(head) = log.get_head()? else { return Ok(None) };
     let newest = match request.limit {
-        CheckpointLimit::Head => view.certified.clone(),
-        CheckpointLimit::SegmentCount(count) => context.replica.find_last_header(count)?,
+        CheckpointLimit::Head => Some(head),
+        CheckpointLimit::SegmentCount(count) => log.find_last_header(count)?,
         CheckpointLimit::BaseHeight(height) => {
-            let indexes = request.start.log.get_leaf_count()..view.header.segment_count;
-            find_importing_header(&context.replica, indexes, height)?.or(view.certified.clone())
+            let indexes = request.start.log.get_leaf_count()..head.header.segment_count;
+            find_importing_header(log, indexes, height)?.or(Some(head))
         }
     };
-    let Some(draft) = draft_checkpoint(&context.replica, newest, request.start)? else {
-        return Ok(None);
-    };
+    let Some(draft) = draft_checkpoint(log, newest, request.start)? else { return Ok(None) };
     let Draft { start, end, backlog: Backlog { start_count, end_count, .. } } = draft;
-    let (epoch, log_root) = (end.header.epoch, end.header.log_root);
-    let digests =
-        (context.replica.get_segment_digests(log_root, end_count, start_count..end_count)?)
-            .with_context(|| format!("segments {start_count}..{end_count} are not stored"))?;
-    let mut log = merkle::Tree::from_accumulator(&start.log);
-    digests.into_iter().for_each(|digest| log.append(digest));
-    let committee = context.replica.get_committee(epoch);
+    let (epoch, is_stored) = (end.header.epoch, log.follows_log(end.header.log_root, end_count)?);
+    anyhow::ensure!(is_stored, "segments {start_count}..{end_count} are not stored");
+    let mut tree = merkle::Tree::from_accumulator(&start.log);
+    log.read_digests(start_count..end_count)?.into_iter().for_each(|digest| tree.append(digest));
+    let committee = log.get_committee(epoch)?;
     Ok(Some(Checkpoint {
         committee: committee.with_context(|| format!("epoch {epoch} has no committee"))?,
-        extension: request.rules.prove_extension(&log),
+        extension: request.rules.prove_extension(&tree),
         poster_key: request.poster_key,
         certified_header: end,
     }))
 }
 
-pub(crate) fn get_custody_log(
-    context: &ReplicaContext,
-    _: &View,
-    GetCustodyLog {}: GetCustodyLog,
-) -> anyhow::Result<Option<LogId>> {
-    let statement = context.replica.get_custody_statement()?;
-    Ok(statement.map(|it| LogId { root: it.log_root, segment_count: it.segment_count }))
+impl LogQuery for GetBacklog {
+    /// With no ledger state, it names no withdrawal and no operator, so the node waits for no turn.
+    fn read_log(self, log: &StoredLog) -> anyhow::Result<Self::Response> {
+        let draft = draft_checkpoint(log, log.get_head()?, self.start)?;
+        Ok(draft.map(|draft| (draft.backlog, Vec::new())))
+    }
 }
 
-pub(crate) fn find_conflict(
-    context: &ReplicaContext,
-    _: &View,
-    FindConflict { logs }: FindConflict,
-) -> anyhow::Result<Option<LogId>> {
-    for log in logs {
-        if context.replica.conflicts_with_log(log.root, log.segment_count)? {
-            return Ok(Some(log));
-        }
+impl LogQuery for ProveCheckpoint {
+    fn read_log(self, log: &StoredLog) -> anyhow::Result<Self::Response> {
+        prove_checkpoint(log, self)
     }
-    Ok(None)
+}
+
+impl LogQuery for GetCustodyLog {
+    fn read_log(self, log: &StoredLog) -> anyhow::Result<Self::Response> {
+        let Some(statement) = log.get_custody_statement()? else { return Ok(None) };
+        let certified = log.find_last_header(statement.segment_count)?;
+        Ok(certified.map(|certified| LogEnd::from(&certified.header)))
+    }
+}
+
+impl LogQuery for CheckIncrement {
+    fn read_log(self, log: &StoredLog) -> anyhow::Result<Self::Response> {
+        let Self { increment } = self;
+        for LogEnd { log: id, .. } in [increment.start, increment.end] {
+            if log.conflicts_with_log(id.root, id.segment_count)? {
+                return Ok(false);
+            }
+        }
+        let weights = (increment.get_segment_range())
+            .map(|index| log.read_segment(index).map(|segment| weigh_postable_segment(&segment)));
+        Ok(increment.has_weight(weights.sum::<Result<_, _>>()?))
+    }
 }

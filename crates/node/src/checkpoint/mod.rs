@@ -7,6 +7,8 @@ mod expedited;
 mod prefix;
 pub(crate) mod seal;
 pub(crate) mod takeover;
+#[cfg(test)]
+mod tests;
 
 use std::sync::LazyLock;
 
@@ -14,19 +16,19 @@ use anyhow::Context as _;
 use tovana_broadcaster::{Bidding, Class, Post, PostHandle};
 use tovana_chain::ToBitcoin;
 use tovana_guard::health::Duty;
-use tovana_guard::side_chain::SideChain;
 use tovana_ledger::schedule::{self, BlockContext, LogPosition, ScheduleError};
 use tovana_ledger::{Config, Queries};
 use tovana_protocol::base::{Checkpoint, Tag, Transaction};
-use tovana_protocol::{Address, Amount, BaseHeight};
+use tovana_protocol::{Address, Amount, BaseHeight, Parameters};
 use tovana_signatures::SignatureCache;
-use tovana_state::Store;
+use tovana_state::{ReadStore, Store};
 use tovana_transport::run_blocking;
 
 use self::draft::CheckpointLimit;
 pub(crate) use self::duty::Backlog;
 use self::duty::CheckpointDuty;
-use crate::link::messages::{GetBacklog, ProveCheckpoint, ReplicaStatus};
+use crate::link::log_copy::copy_silent_log;
+use crate::link::messages::{GetBacklog, GetCustodyLog, ProveCheckpoint, ReplicaStatus};
 use crate::{Context, NodeKind, Service};
 
 /// Above a checkpoint of the largest committee. It saves decoding posted data.
@@ -38,6 +40,7 @@ static VOTES: LazyLock<SignatureCache> = LazyLock::new(SignatureCache::default);
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let mut services = vec![
         Service::from_task("checkpoint", post_checkpoints),
+        Service::from_task("log-copy", copy_silent_log),
         Service::from_task("prefix", prefix::post_prefixes),
         Service::from_task("seal", seal::post_seals),
     ];
@@ -83,7 +86,7 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
     // An expedited post may be stuck at its fee cap, which must not delay the regular one.
     let (mut regular, mut expedited) = (UnconfirmedPost::default(), UnconfirmedPost::default());
     loop {
-        context.replica.wait_for_head().await;
+        context.replica.wait_for_log().await;
         // The projection also covers the block that has just become final, which saves waiting for it.
         let finalized_height = context.base.get_finalized_height();
         context.settlement.wait_for_height(BaseHeight(finalized_height.0.saturating_sub(1))).await;
@@ -102,7 +105,7 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
                     .with_deadline(tip.add_blocks(parameters.availability_window / 8))
                     .with_min_fee(min_fee.to_bitcoin())
             };
-            let limit = select_limit(&context, backlog, tip).await;
+            let limit = fetch_limit(&context, backlog, tip).await?;
             regular.post_checkpoint(&context, &start, limit, build_post).await?;
         }
         // A withdrawal that arrives before the next block can still have its checkpoint in it.
@@ -118,7 +121,7 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
                         .with_deadline(tip.next())
                         .with_fee_cap(fee_cap.to_bitcoin())
                 };
-                let limit = select_limit(&context, backlog, tip).await;
+                let limit = fetch_limit(&context, backlog, tip).await?;
                 expedited.0.iter().for_each(|(_, post)| post.raise_fee_cap(fee_cap.to_bitcoin()));
                 expedited.post_checkpoint(&context, &start, limit, build_post).await?;
             }
@@ -141,26 +144,41 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
 /// only as a whole, and the imports of three days take 50 heights, so such a backlog is divided.
 ///
 /// A quorum can falsify the heights by which it is divided, so a watcher's first part is its whole
-/// custody log.
-async fn select_limit(
+/// custody log, which has `custody_count` segments.
+fn select_limit(
+    (records, parameters): (&impl ReadStore, &Parameters),
+    backlog: Backlog,
+    tip: BaseHeight,
+    custody_count: u64,
+) -> CheckpointLimit {
+    let is_long = tip.count_blocks_since(backlog.oldest_height) > parameters.inclusion_timeout
+        && schedule::find_unsealed_height(records, parameters).is_some();
+    match is_long {
+        false => CheckpointLimit::Head,
+        true if custody_count > backlog.start_count => CheckpointLimit::SegmentCount(custody_count),
+        true => CheckpointLimit::BaseHeight(
+            backlog.oldest_height.add_blocks(parameters.availability_window),
+        ),
+    }
+}
+
+async fn fetch_limit(
     context: &Context,
     backlog: Option<Backlog>,
     tip: BaseHeight,
-) -> CheckpointLimit {
-    let parameters = &context.genesis.parameters;
-    let is_long = |backlog: &Backlog| {
-        let records = &context.settlement.get_view().records;
-        tip.count_blocks_since(backlog.oldest_height) > parameters.inclusion_timeout
-            && schedule::find_unsealed_height(records, parameters).is_some()
+) -> anyhow::Result<CheckpointLimit> {
+    let Some(backlog) = backlog else { return Ok(CheckpointLimit::Head) };
+    let custody_count = match context.kind {
+        NodeKind::Operator => 0,
+        NodeKind::Watcher => fetch_custody_count(context).await?,
     };
-    let Some(backlog) = backlog.filter(is_long) else { return CheckpointLimit::Head };
-    if context.kind == NodeKind::Watcher
-        && let custody_count = context.replica.fetch_custody_count().await
-        && custody_count > backlog.start_count
-    {
-        return CheckpointLimit::SegmentCount(custody_count);
-    }
-    CheckpointLimit::BaseHeight(backlog.oldest_height.add_blocks(parameters.availability_window))
+    let schedule = (&context.settlement.get_view().records, &context.genesis.parameters);
+    Ok(select_limit(schedule, backlog, tip, custody_count))
+}
+
+async fn fetch_custody_count(context: &Context) -> anyhow::Result<u64> {
+    let custody = context.replica.query_log(GetCustodyLog {}).await?;
+    Ok(custody.map_or(0, |end| end.log.segment_count))
 }
 
 /// Also returns the operators, or none if there is no backlog.
@@ -169,7 +187,7 @@ async fn fetch_backlog(
     start: &LogPosition,
 ) -> anyhow::Result<(Option<Backlog>, Vec<Address>)> {
     let (backlog, operators) =
-        context.replica.call(&GetBacklog { start: start.clone() }).await?.unzip();
+        context.replica.query_log(GetBacklog { start: start.clone() }).await?.unzip();
     Ok((backlog, operators.unwrap_or_default()))
 }
 
@@ -182,7 +200,7 @@ async fn fetch_checkpoint(
     let settled = context.settlement.get_view();
     let rules = schedule::get_config(&settled.records, &settled.ledger).rules;
     let poster_key = context.keys.payout.get_output_key();
-    context.replica.call(&ProveCheckpoint { start, limit, poster_key, rules }).await
+    context.replica.query_log(ProveCheckpoint { start, limit, poster_key, rules }).await
 }
 
 /// Runs the schedule over the unfinalized blocks. A checkpoint that started at the final position

@@ -9,12 +9,11 @@ use tovana_protocol::base::{Prefix, Tag};
 use tovana_protocol::{Digest, Era};
 
 use super::draft::CheckpointLimit;
-use super::{admit_checkpoint, fetch_checkpoint};
+use super::{admit_checkpoint, fetch_checkpoint, fetch_custody_count};
 use crate::Context;
-use crate::link::messages::GetCustodyLog;
 
 /// A demanded checkpoint, and the greatest length of the prefix that it needs.
-pub(super) type PrefixTask = (CheckpointRecord, u64);
+type PrefixTask = (CheckpointRecord, u64);
 
 pub(super) async fn post_prefixes(context: Context) -> anyhow::Result<()> {
     loop {
@@ -42,25 +41,21 @@ fn has_demand(view: &SettledView) -> bool {
     view.list_pending_checkpoints().any(|checkpoint| is_demanded(&checkpoint))
 }
 
-fn is_demanded(checkpoint: &CheckpointRecord) -> bool {
+pub(super) fn is_demanded(checkpoint: &CheckpointRecord) -> bool {
     matches!(checkpoint.availability, Availability::Demanded { .. })
 }
 
-pub(super) async fn list_tasks(
-    context: &Context,
-    view: &SettledView,
-    custody_count: u64,
-) -> Vec<PrefixTask> {
+async fn list_tasks(context: &Context, view: &SettledView) -> anyhow::Result<Vec<PrefixTask>> {
     let config = schedule::get_config(&view.records, &view.ledger);
     if schedule::get_active_era(&view.records, &config, view.height) < Era::Three {
-        return Vec::new();
+        return Ok(Vec::new());
     }
     let planner = PrefixPlanner {
         duty: Duty::new(&view.ledger.get_committee(), &context.keys.get_address()),
-        custody_count,
+        custody_count: fetch_custody_count(context).await?,
         has_live_quorum: context.replica.get_status().is_current,
     };
-    let own_count = context.replica.get_status().log.segment_count;
+    let own_count = context.replica.count_log_segments().await?;
     let demanded: Vec<_> = (view.list_pending_checkpoints())
         .take_while(|checkpoint| checkpoint.get_segment_range().start < own_count)
         .filter(is_demanded)
@@ -74,7 +69,7 @@ pub(super) async fn list_tasks(
         let max_count = planner.select_max_count(&view.records, parameters, &checkpoint, status);
         tasks.extend(max_count.map(|max_count| (checkpoint, max_count)));
     }
-    tasks
+    Ok(tasks)
 }
 
 /// Returns the longest header of the replica's log that `task` allows.
@@ -102,20 +97,12 @@ pub(super) fn is_acceptable(view: &SettledView, prefix: &Prefix) -> bool {
         || admit_checkpoint(&mut view.records.clone(), &view.ledger, view.height, &tag).is_ok()
 }
 
-async fn list_current_tasks(
-    context: &Context,
-    view: &SettledView,
-) -> anyhow::Result<Vec<PrefixTask>> {
-    let custody_log = context.replica.call(&GetCustodyLog {}).await?;
-    Ok(list_tasks(context, view, custody_log.map_or(0, |log| log.segment_count)).await)
-}
-
 /// Also returns the `max_count` of the prefix's task.
 async fn select_prefix(
     context: &Context,
     view: &SettledView,
 ) -> anyhow::Result<Option<(Prefix, u64)>> {
-    for task @ (demanded, max_count) in &list_current_tasks(context, view).await? {
+    for task @ (demanded, max_count) in &list_tasks(context, view).await? {
         if let Some(prefix) = fetch_prefix(context, task).await?
             && prefix.checkpoint.certified_header.header.segment_count
                 > count_posted_segments(&view.records, demanded)
@@ -133,7 +120,7 @@ async fn wait_until_superseded(context: &Context, prefix: &Prefix, max_count: u6
     let mut view = context.settlement.get_view();
     loop {
         // The guard has the data, so a replica that does not answer stops no post.
-        if let Ok(tasks) = list_current_tasks(context, &view).await {
+        if let Ok(tasks) = list_tasks(context, &view).await {
             let tasks = tasks.iter().map(|(demanded, max_count)| (demanded.index, *max_count));
             let tasks = Vec::from_iter(tasks.filter(|task| task.0 <= index));
             if !tasks.contains(&(index, max_count))

@@ -5,21 +5,22 @@ use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_guard::settlement::SettledView;
+use tovana_guard::settlement::log_audit::{LogEnd, LogIncrement, list_increments};
 use tovana_guard::settlement::sealing::{
     CustodyReport, SealDelay, Sealer, SealerRecord, find_due_deadline,
 };
-use tovana_guard::side_chain::LogId;
 use tovana_ledger::{Queries, schedule};
-use tovana_protocol::BaseHeight;
 use tovana_protocol::base::{Seal, Tag};
+use tovana_protocol::{Address, BaseHeight};
 use tovana_settlement::Records;
+use tovana_state::ReadStore;
 use tovana_storage::Table;
 
-use super::prefix::{fetch_prefix, is_acceptable, list_tasks};
+use super::prefix::{fetch_prefix, is_acceptable, is_demanded};
 use super::takeover::has_admissible_checkpoint;
-use super::{fetch_backlog, select_limit};
+use super::{fetch_backlog, fetch_limit};
 use crate::Context;
-use crate::link::messages::{FindConflict, GetCustodyLog};
+use crate::link::messages::{CheckIncrement, GetCustodyLog};
 
 const RECORD: Table<(), SealerRecord> = Table::new("sealer_v1");
 
@@ -82,6 +83,7 @@ async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow:
     // The forks and refusals of a replayed state say nothing about the log that is in custody now.
     context.settlement.wait_for_height(context.base.get_finalized_height()).await;
     let mut posted: Option<(BaseHeight, PostHandle)> = None;
+    let mut true_increments = Vec::new();
     loop {
         let view = views.borrow_and_update().clone();
         let unsealed_height = schedule::find_unsealed_height(&view.records, parameters);
@@ -93,7 +95,8 @@ async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow:
         });
         let mut result = Ok(None);
         if sealer.lock().process_schedule(&view.records, parameters) && posted.is_none() {
-            let report = fetch_report(context, &view).await.unwrap_or_else(|error| {
+            let report = fetch_report(context, &view, &mut true_increments).await;
+            let report = report.unwrap_or_else(|error| {
                 tracing::debug!("cannot read the log in custody: {error:#}");
                 CustodyReport::Unavailable
             });
@@ -104,7 +107,9 @@ async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow:
                 tracing::error!(?report, "a faulty quorum keeps the log in custody from settling");
             }
         }
-        let result = result.and_then(|height| check_seat(context, &view).map(|()| height));
+        let result = result.and_then(|height| {
+            check_seat(&view.records, &view.ledger, &context.keys.get_address()).map(|()| height)
+        });
         if let Ok(Some(sealed_height)) = result {
             posted = Some((sealed_height, post_seal(context, &view, sealed_height)));
         }
@@ -115,13 +120,16 @@ async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow:
 }
 
 /// Settlement ignores the seal of a standing watcher, and of an operator that has no seat.
-fn check_seat(context: &Context, view: &SettledView) -> Result<(), SealDelay> {
-    let address = context.keys.get_address();
+pub(super) fn check_seat(
+    records: &impl ReadStore,
+    ledger: &impl Queries,
+    address: &Address,
+) -> Result<(), SealDelay> {
     let is_seated = || {
-        let roster = view.ledger.get_roster(view.progress.forced_height);
-        roster.is_some_and(|roster| roster.operators.contains(&address))
+        let roster = ledger.get_roster(schedule::get_progress(records).forced_height);
+        roster.is_some_and(|roster| roster.operators.contains(address))
     };
-    let can_seal = schedule::has_free_demands(&view.records, &address) || is_seated();
+    let can_seal = schedule::has_free_demands(records, address) || is_seated();
     can_seal.then_some(()).ok_or(SealDelay::NotAWatcher)
 }
 
@@ -134,50 +142,65 @@ fn post_seal(context: &Context, view: &SettledView, sealed_height: BaseHeight) -
     context.broadcaster.post(Post::from_tag(Class::Move, &Tag::Seal(seal)).with_deadline(deadline))
 }
 
-async fn fetch_report(context: &Context, view: &SettledView) -> anyhow::Result<CustodyReport> {
-    let log = context.replica.call(&GetCustodyLog {}).await?;
-    Ok(match log.filter(|log| log.segment_count > view.records.count_executed_segments()) {
-        None => CustodyReport::Settled,
-        Some(log) => {
-            let has_fault_proof = has_fault_proof(context, view, log.segment_count).await?;
-            CustodyReport::Unsettled { log, has_fault_proof }
-        }
-    })
+/// Reads the log in custody from the replica, or else from a copy of its files.
+async fn fetch_custody_log(context: &Context) -> anyhow::Result<Option<LogEnd>> {
+    if let Ok(custody) = context.replica.call(&GetCustodyLog {}).await {
+        return Ok(custody);
+    }
+    context.update_log_copy().await?;
+    context.replica.query_log(GetCustodyLog {}).await
 }
 
-/// Whether a quorum has certified something that keeps this node from settling the first
-/// `custody_count` segments of its log.
-async fn has_fault_proof(
+/// `true_increments` has those that earlier reports have checked, so that each is read only once.
+async fn fetch_report(
+    context: &Context,
+    view: &SettledView,
+    true_increments: &mut Vec<LogIncrement>,
+) -> anyhow::Result<CustodyReport> {
+    let is_unsettled =
+        |end: &LogEnd| end.log.segment_count > view.records.count_executed_segments();
+    let Some(custody) = fetch_custody_log(context).await?.filter(is_unsettled) else {
+        return Ok(CustodyReport::Settled);
+    };
+    let increments = list_increments(&view.records, custody);
+    let has_fault_proof = has_false_increment(context, increments, true_increments).await?
+        || is_own_header_refused(context, view, custody.log.segment_count).await?;
+    Ok(CustodyReport::Unsettled { log: custody.log, has_fault_proof })
+}
+
+async fn has_false_increment(
+    context: &Context,
+    increments: Vec<LogIncrement>,
+    true_increments: &mut Vec<LogIncrement>,
+) -> anyhow::Result<bool> {
+    true_increments.retain(|increment| increments.contains(increment));
+    for increment in increments {
+        if !true_increments.contains(&increment) {
+            if !context.replica.query_log(CheckIncrement { increment }).await? {
+                return Ok(true);
+            }
+            true_increments.push(increment);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether settlement refuses the checkpoint or the prefix with which this node would settle the
+/// first `custody_count` segments of its log.
+async fn is_own_header_refused(
     context: &Context,
     view: &SettledView,
     custody_count: u64,
 ) -> anyhow::Result<bool> {
-    let (settled, pending) =
-        (schedule::get_settled_position(&view.records).log, view.list_pending_checkpoints());
-    let pending = Vec::from_iter(pending);
-    let settled = LogId { root: settled.compute_root(), segment_count: settled.get_leaf_count() };
-    let logs = pending.iter().map(LogId::from).chain([settled]).collect();
-    if pending.iter().any(|checkpoint| context.settlement.data.is_understated(checkpoint))
-        || context.replica.call(&FindConflict { logs }).await?.is_some()
-    {
-        return Ok(true);
-    }
     let admitted = schedule::get_admitted_position(&view.records);
     if admitted.log.get_leaf_count() < custody_count {
         // Any header may be false, so this checks the one that the node posts.
         let (backlog, _) = fetch_backlog(context, &admitted).await?;
-        let limit = select_limit(context, backlog, context.base.get_tip_height()).await;
+        let limit = fetch_limit(context, backlog, context.base.get_tip_height()).await?;
         return Ok(!has_admissible_checkpoint(context, view, limit).await?);
     }
-    let tasks = list_tasks(context, view, custody_count).await;
-    let Some(task) = tasks.iter().find(|(_, max_count)| *max_count == custody_count) else {
-        return Ok(false);
-    };
-    // A shorter prefix ends an epoch, past which the demanded checkpoint's committee has certified.
-    // That committee may have been elected again, so a checkpoint whose data is served is no proof.
-    let is_withheld = !context.settlement.data.is_stored(&task.0);
-    Ok(fetch_prefix(context, task).await?.is_some_and(|prefix| {
-        (is_withheld && prefix.checkpoint.certified_header.header.segment_count < custody_count)
-            || !is_acceptable(view, &prefix)
-    }))
+    let longer = view.list_pending_checkpoints().find(|it| it.segment_count > custody_count);
+    let Some(demanded) = longer.filter(is_demanded) else { return Ok(false) };
+    let prefix = fetch_prefix(context, &(demanded, custody_count)).await?;
+    Ok(prefix.is_some_and(|prefix| !is_acceptable(view, &prefix)))
 }

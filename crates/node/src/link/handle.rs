@@ -7,16 +7,19 @@ use anyhow::Context as _;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use tovana_guard::health::{Duty, Health};
 use tovana_guard::settlement::ProvedSegment;
 use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId, SegmentSource, SideChain};
 use tovana_protocol::{Operation, Receipt};
+use tovana_replica::{CertifiedLog, StoredLog};
 use tovana_transport::link::{LinkClient, LinkRequest};
 
+use super::log_copy::LogQuery;
 use super::messages::{
-    CheckArchive, ExecuteOperation, GetCustodyLog, GetHead, GetHeadVaults, ReadSegments,
-    ReplicaStatus, SubmitOperation,
+    CheckArchive, ExecuteOperation, GetHead, GetHeadVaults, ReadSegments, ReplicaStatus,
+    SubmitOperation,
 };
 
 /// About a minute. It counts calls and not time, so that a pause of the whole node is no hang.
@@ -35,6 +38,7 @@ struct State {
     status: ReplicaStatus,
     head: Arc<LedgerSummary>,
     vaults: Arc<HeadVaults>,
+    log_copy: Option<StoredLog>,
 }
 
 impl ReplicaHandle {
@@ -71,6 +75,38 @@ impl ReplicaHandle {
     pub(crate) async fn call<R: LinkRequest>(&self, request: &R) -> anyhow::Result<R::Response> {
         let client = self.0.borrow().client.clone();
         client.context("the replica process is not answering")?.call(request).await
+    }
+
+    /// If the replica process does not answer, reads the copy of its log, if there is one.
+    pub(crate) async fn query_log<Q: LogQuery>(&self, query: Q) -> anyhow::Result<Q::Response> {
+        let error = match self.call(&query).await {
+            Ok(response) => return Ok(response),
+            Err(error) => error,
+        };
+        let copy = self.get_log_copy().ok_or(error)?;
+        spawn_blocking(move || query.read_log(&copy)).await?
+    }
+
+    /// Completes once [`Self::query_log`] has a source.
+    pub(crate) async fn wait_for_log(&self) {
+        self.wait_for_state(|state| state.client.is_some() || state.log_copy.is_some()).await;
+    }
+
+    /// Returns the length of the log that [`Self::query_log`] reads.
+    pub(crate) async fn count_log_segments(&self) -> anyhow::Result<u64> {
+        let reported_count = self.get_status().log.segment_count;
+        let Some(copy) = self.get_log_copy() else { return Ok(reported_count) };
+        let head = spawn_blocking(move || copy.get_head()).await??;
+        Ok(head.map_or(0, |head| head.header.segment_count).max(reported_count))
+    }
+
+    fn get_log_copy(&self) -> Option<StoredLog> {
+        self.0.borrow().log_copy.clone()
+    }
+
+    pub(super) fn replace_log_copy(&self, mut copy: Option<StoredLog>) -> Option<StoredLog> {
+        self.0.send_modify(|state| std::mem::swap(&mut state.log_copy, &mut copy));
+        copy
     }
 
     /// Keeps the head current, and completes once the process counts as hung. Its recovery from
@@ -129,11 +165,9 @@ impl ReplicaHandle {
             vaults = Arc::new(client.call(&GetHeadVaults {}).await?);
             *vault_fetch = Some((Instant::now(), status));
         }
-        self.0.send_replace(State {
-            client: Some(client.clone()),
-            status,
-            head: head.into(),
-            vaults,
+        self.0.send_modify(|state| {
+            (state.client, state.status) = (Some(client.clone()), status);
+            (state.head, state.vaults) = (head.into(), vaults);
         });
         Ok(())
     }
@@ -170,17 +204,19 @@ impl SideChain for ReplicaHandle {
     fn wait_for_head(&self) -> BoxFuture<'_, ()> {
         self.wait_for_state(|state| state.client.is_some()).map(drop).boxed()
     }
-
-    fn fetch_custody_count(&self) -> BoxFuture<'_, u64> {
-        async move {
-            self.call(&GetCustodyLog {}).await.ok().flatten().map_or(0, |log| log.segment_count)
-        }
-        .boxed()
-    }
 }
 
 impl SegmentSource for ReplicaHandle {
     fn read_segments(&self, log: LogId, start: u64) -> BoxFuture<'_, Vec<ProvedSegment>> {
-        async move { self.call(&ReadSegments { log, start }).await.unwrap_or_default() }.boxed()
+        async move {
+            let result = self.call(&ReadSegments { log, start }).await;
+            match (result, self.get_log_copy()) {
+                (Err(_), Some(copy)) => {
+                    copy.read_segments(log.root, log.segment_count, start).await.unwrap_or_default()
+                }
+                (result, _) => result.unwrap_or_default(),
+            }
+        }
+        .boxed()
     }
 }

@@ -11,6 +11,7 @@ use tovana_api::{ApiError, Network};
 use tovana_guard::payout::FrontingOffer;
 use tovana_guard::repayment::DrainPlan;
 use tovana_guard::settlement::ProvedSegment;
+use tovana_guard::settlement::log_audit::{LogEnd, LogIncrement};
 use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId};
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
 use tovana_ledger::{Account, Rules, WithdrawalId};
@@ -72,9 +73,9 @@ define_requests! {
     ProveCheckpoint {
         start: LogPosition, limit: CheckpointLimit, poster_key: OutputKey, rules: Rules
     } -> Option<Checkpoint>;
-    GetCustodyLog {} -> Option<LogId>, timeout_seconds: 5;
-    /// Returns one of `logs` that is no longer than the replica's log, and is not a prefix of it.
-    FindConflict { logs: Vec<LogId> } -> Option<LogId>;
+    GetCustodyLog {} -> Option<LogEnd>, timeout_seconds: 5;
+    /// Is false if the replica's log has other roots or another weight. It reads the segments.
+    CheckIncrement { increment: LogIncrement } -> bool, timeout_seconds: 600;
     /// Returns the evidence of each view, with the operators that it would slash.
     TakeEquivocationReports {} -> Vec<(Vec<Equivocation>, Vec<Address>)>;
     ListRollovers {

@@ -2,6 +2,7 @@
 
 mod child;
 mod handle;
+pub(crate) mod log_copy;
 pub(crate) mod messages;
 pub(crate) mod reconnection;
 mod routes;

@@ -149,8 +149,12 @@ impl AsRef<Peers> for ReplicaContext {
     }
 }
 
+pub(crate) fn get_replica_directory(data_directory: &Path) -> PathBuf {
+    data_directory.join(DIRECTORY_NAME)
+}
+
 pub(crate) fn get_follower_directory(data_directory: &Path) -> PathBuf {
-    data_directory.join(DIRECTORY_NAME).join("follower")
+    get_replica_directory(data_directory).join("follower")
 }
 
 /// Recovers the replica from disk. Its directory stays locked until this process ends.
@@ -159,7 +163,7 @@ pub async fn open_replica(
     peers: watch::Receiver<Vec<Peer>>,
     interceptor: Option<Arc<dyn Interceptor>>,
 ) -> anyhow::Result<(Follower, Replica)> {
-    let data_directory = Path::new(&config.data_directory).join(DIRECTORY_NAME);
+    let data_directory = get_replica_directory(config.data_directory.as_ref());
     let follower_directory = get_follower_directory(config.data_directory.as_ref());
     let lock = (std::fs::create_dir_all(&follower_directory))
         .and_then(|()| File::open(&data_directory))

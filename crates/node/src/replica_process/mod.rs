@@ -19,7 +19,7 @@ use tovana_replica::Failure;
 use tovana_transport::{PublicCertificate, build_server_config, serve_link, serve_public_router};
 
 pub use self::context::open_replica;
-pub(crate) use self::context::{ReplicaContext, get_follower_directory};
+pub(crate) use self::context::{ReplicaContext, get_follower_directory, get_replica_directory};
 pub use self::launch::ReplicaProcess;
 pub(crate) use self::services::list_service_names;
 use crate::link::messages::ReportFailure;

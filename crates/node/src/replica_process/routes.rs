@@ -16,10 +16,12 @@ use tovana_transport::run_blocking;
 use super::ReplicaContext;
 use crate::checkpoint::draft;
 use crate::fronting::samples::count_withdrawals;
+use crate::link::log_copy::LogQuery;
 use crate::link::messages::{
-    CheckArchive, CheckHead, ExecuteOperation, GetCapitalInUse, GetHead, GetHeadVaults,
-    GetMembership, GetMetrics, GetNonce, GetPositions, GetStandingBond, ListRollovers,
-    PrepareReconnection, ReadSegments, ReplicaStatus, SubmitOperation, TakeEquivocationReports,
+    CheckArchive, CheckHead, CheckIncrement, ExecuteOperation, GetCapitalInUse, GetCustodyLog,
+    GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce, GetPositions, GetStandingBond,
+    ListRollovers, PrepareReconnection, ProveCheckpoint, ReadSegments, ReplicaStatus,
+    SubmitOperation, TakeEquivocationReports,
 };
 use crate::link::reconnection::bind_socket;
 use crate::membership::{MembershipStatus, rollover};
@@ -38,7 +40,8 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
             Ok(context.replica.submit(operation).await?)
         }),
         route(context, async |context: ReplicaContext, ReadSegments { log, start }| {
-            Ok(context.replica.read_segments(log.root, log.segment_count, start).await?)
+            let stored_log = context.replica.get_stored_log();
+            Ok(stored_log.read_segments(log.root, log.segment_count, start).await?)
         }),
         route(context, async |context: ReplicaContext, PrepareReconnection {}| {
             let (listener, name) = bind_socket()?;
@@ -72,9 +75,9 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
             Ok(context.replica.take_equivocation_reports()?)
         }),
         route_query(context, draft::find_backlog),
-        route_query(context, draft::prove_checkpoint),
-        route_query(context, draft::get_custody_log),
-        route_query(context, draft::find_conflict),
+        route_log_query::<ProveCheckpoint>(context),
+        route_log_query::<GetCustodyLog>(context),
+        route_log_query::<CheckIncrement>(context),
         route_query(context, move |context, view, request: ListRollovers| {
             // Presigning uses vault indexes and permits, although the registration then fails.
             if view.check_receipts_allowed().is_err() || !context.replica.is_irrevocable(view) {
@@ -100,6 +103,12 @@ fn route_query<R: LinkRequest>(
         let read_view =
             move |context: &ReplicaContext| read(context, &context.replica.get_view(), request);
         async move { run_blocking(&context, read_view).await }
+    })
+}
+
+fn route_log_query<Q: LogQuery>(context: &ReplicaContext) -> Router {
+    route(context, async |context: ReplicaContext, query: Q| {
+        run_blocking(&context, |context| query.read_log(&context.replica.get_stored_log())).await
     })
 }
 

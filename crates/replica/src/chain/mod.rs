@@ -108,7 +108,8 @@ impl Chain {
     /// Loads the newest snapshot, and replays the log after it.
     pub async fn open(config: &Config, base: Follower) -> Result<Arc<Self>, StoreError> {
         std::fs::create_dir_all(&config.data_directory)?;
-        let log = Arc::new(Log::open(&config.data_directory.join("log"), &config.archive)?);
+        let log_directory = config.data_directory.join(crate::store::LOG_DIRECTORY_NAME);
+        let log = Arc::new(Log::open(&log_directory, &config.archive)?);
         let result = Self::recover(config, base, Arc::clone(&log)).await;
         result.inspect_err(|error| log.record_failure(error))
     }

@@ -14,9 +14,13 @@ pub enum CustodyLimit {
     Deadline,
     /// The watcher could not post the unsettled data within `max_availability_delay`.
     UnsettledData,
+    /// A checkpoint or a prefix ends with its committee, so each change that no checkpoint has yet
+    /// would let a quorum add one more void.
+    CommitteeChange,
 }
 
-/// Checks a log of `weight` against the schedule in `store`. `height` is the last final base block.
+/// Checks a log of `weight` against the schedule in `store`. `height` is the last final base block,
+/// and `epoch_start` is the segment count at which the log's last committee took office.
 ///
 /// The caller must also check that every pending checkpoint is a prefix of that log. Otherwise a
 /// quorum could extend the log until the void, faster than the watcher posts it as a prefix.
@@ -25,6 +29,7 @@ pub fn check_custody_limits(
     parameters: &Parameters,
     height: BaseHeight,
     weight: u64,
+    epoch_start: u64,
 ) -> Result<(), CustodyLimit> {
     let deadline = schedule::get_inclusion_deadline(store, parameters);
     if deadline.count_blocks_since(height) < count_margin_blocks(parameters) {
@@ -33,6 +38,9 @@ pub fn check_custody_limits(
     let unsettled_bytes = weight.saturating_sub(schedule::get_settled_position(store).weight);
     if unsettled_bytes > parameters.get_max_solo_posted_bytes() {
         return Err(CustodyLimit::UnsettledData);
+    }
+    if schedule::get_admitted_position(store).log.get_leaf_count() < epoch_start {
+        return Err(CustodyLimit::CommitteeChange);
     }
     Ok(())
 }

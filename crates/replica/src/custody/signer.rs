@@ -48,14 +48,6 @@ impl Signer {
     }
 }
 
-impl Replica {
-    /// Returns the longest log for which this node has signed custody, unless a rollback or a
-    /// takeover has removed it. Blocks the thread.
-    pub fn get_custody_statement(&self) -> Result<Option<CustodyStatement>, StoreError> {
-        load_statement(&self.chain)
-    }
-}
-
 impl Chain {
     /// Whether exits wait for this node's seal, and so for the log in its custody.
     pub(super) fn is_sealing_watcher(&self, view: &View) -> bool {
@@ -88,7 +80,7 @@ async fn run_signer(
 ) -> Result<std::convert::Infallible, StoreError> {
     let (signer, reader) = (&chain.custody_signer, Arc::clone(chain));
     // The statement of an earlier run still holds, and a suspension would allow no new one.
-    if let Some(statement) = run_blocking(move || load_statement(&reader)).await? {
+    if let Some(statement) = run_blocking(move || reader.log.get_custody_statement()).await? {
         chain.sync_head(|_| Ok(())).await?;
         publish_statement(chain, statement);
     }
@@ -110,13 +102,6 @@ async fn run_signer(
             runtime::sleep(start.elapsed()).await;
         }
     }
-}
-
-/// Returns the stored statement, unless a rollback has removed its log.
-fn load_statement(chain: &Chain) -> Result<Option<CustodyStatement>, StoreError> {
-    let Some(statement) = chain.log.get_custody_statement()? else { return Ok(None) };
-    let is_held = chain.log.has_prefix(statement.segment_count, statement.log_root)?;
-    Ok(is_held.then_some(statement))
 }
 
 fn publish_statement(chain: &Chain, statement: CustodyStatement) {
@@ -179,11 +164,15 @@ impl LimitCheck {
         }
         let imported_height = view.state.get_imported_height();
         let height = imported_height.add_blocks(chain.estimate_base_lag(imported_height));
-        // A certified header may understate its bytes.
-        let header = Header { byte_count: view.log.byte_count, ..view.header.clone() };
-        let (parameters, weight) =
-            (view.state.get_config().parameters, schedule::weigh_log(&header));
-        if check_custody_limits(&view.state, &parameters, height, weight).is_err() {
+        // A certified header may misstate its bytes, and so may the settled one.
+        let byte_count = view.log.byte_count.max(view.header.byte_count);
+        let weight = schedule::weigh_log(&Header { byte_count, ..view.header.clone() });
+        let epoch_start = chain.read_committee_changes(|changes| {
+            let mut headers = changes.iter().rev().map(|change| &change.certified_header.header);
+            headers.find(|it| it.epoch < view.header.epoch).map_or(0, |it| it.segment_count)
+        });
+        let parameters = view.state.get_config().parameters;
+        if check_custody_limits(&view.state, &parameters, height, weight, epoch_start).is_err() {
             return Ok(false);
         }
         if self.verified_height == Some(imported_height) {

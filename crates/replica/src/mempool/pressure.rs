@@ -1,6 +1,6 @@
 //! Slows the heaviest senders as unsettled data nears the limit at which all receipts stop.
 //!
-//! The last 3/8 below the limit are a reserve. The more a sender has logged in the current base
+//! The last quarter below the limit is a reserve. The more a sender has logged in the current base
 //! block, the smaller the part of the reserve that it may use. A block may add only a fraction of
 //! that room, so the log approaches the limit geometrically, even while nothing settles. Usage is
 //! counted from the finalized log, so a sender gains nothing from using many nodes.
@@ -51,13 +51,14 @@ impl UnsettledData {
         }
     }
 
-    /// Rationing starts above 62, and all receipts stop at 100.
+    /// Rationing starts above 75, and all receipts stop at 100.
     pub fn compute_percent(&self) -> u64 {
         self.unsettled_bytes / (self.limit_bytes / 100).max(1)
     }
 
+    /// The rest holds `availability_window` of 3,000 keyed payments a second.
     fn get_reserve_bytes(&self) -> u64 {
-        self.limit_bytes / 8 * 3
+        self.limit_bytes / 4
     }
 
     /// Returns the growth of the log in this block past which a sender of `sender_bytes` is refused.
@@ -176,6 +177,18 @@ mod tests {
         }
         let rate = heavy_count / u64::from(4 * WINDOW_BLOCKS);
         assert!(rate > MAX_RATE / 2, "the heavy senders got {rate} actions a block");
+    }
+
+    /// A checkpoint follows a block within 16 base blocks, and the ledger imports 6 blocks late.
+    #[test]
+    fn peak_load_of_keyed_payments_is_not_rationed_while_a_watcher_lags() {
+        const KEYED_PAYMENT_BYTES: u64 = 230;
+        let (parameters, mut log) = (Parameters::default(), Log::new());
+        let unsettled_blocks = u64::from(parameters.availability_window) + 16 + 6;
+        log.data.limit_bytes = parameters.get_max_receipted_bytes();
+        log.data.unsettled_bytes = unsettled_blocks * 60 * 3_000 * KEYED_PAYMENT_BYTES;
+        log.pressure.record_commit(log.data, std::iter::empty());
+        assert!(log.pressure.0.is_none());
     }
 
     #[test]

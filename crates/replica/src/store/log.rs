@@ -23,6 +23,7 @@ use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::archived_log::list_archived_headers;
 use super::continuity::{Continuity, MARKER_PREFIX};
+use super::copy::copy_database;
 use super::{build_keyspace_options, decode_entry, open_database, read_value};
 use crate::execution::LogState;
 use crate::segment::HashedSegment;
@@ -131,6 +132,16 @@ impl Log {
         tracing::warn!(error, path = %damaged_directory.display(), "moving the damaged log aside");
         remove_directory(&damaged_directory)?;
         std::fs::rename(directory, damaged_directory)?;
+        Self::open_stored(directory, archive)
+    }
+
+    /// Opens a copy of the log in `source`. `directory` must not exist.
+    pub fn open_copy(
+        source: &Path,
+        directory: &Path,
+        archive: &Archive,
+    ) -> Result<Self, StoreError> {
+        copy_database(source, directory)?;
         Self::open_stored(directory, archive)
     }
 
@@ -271,9 +282,12 @@ impl Log {
         self.set_metadata(SETTLED_KEY, &segment_count)
     }
 
-    /// Returns the last log for which this node signed custody, or was about to.
+    /// Returns the last log for which this node signed custody, or was about to, unless a rollback
+    /// has removed that log.
     pub fn get_custody_statement(&self) -> Result<Option<CustodyStatement>, StoreError> {
-        self.read_value(&self.metadata, CUSTODY_KEY)
+        let statement: Option<CustodyStatement> = self.read_value(&self.metadata, CUSTODY_KEY)?;
+        let Some(statement) = statement else { return Ok(None) };
+        Ok(self.has_prefix(statement.segment_count, statement.log_root)?.then_some(statement))
     }
 
     pub fn set_custody_statement(&self, statement: &CustodyStatement) -> Result<(), StoreError> {

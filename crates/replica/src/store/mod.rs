@@ -6,6 +6,7 @@ mod batch;
 #[cfg(test)]
 mod benchmark;
 mod continuity;
+mod copy;
 mod index;
 mod index_handle;
 mod log;
@@ -29,6 +30,7 @@ pub use self::index_handle::IndexHandle;
 pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log, TakeoverStart};
 use crate::StoreError;
 
+pub const LOG_DIRECTORY_NAME: &str = "log";
 const MIB: u64 = 1024 * 1024;
 const MAX_MEMTABLE_BYTES: u64 = 6 * MIB;
 

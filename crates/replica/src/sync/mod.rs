@@ -5,7 +5,6 @@
 
 mod backfill;
 mod carryover;
-mod checkpoint;
 mod download;
 mod follower;
 mod forwarder;
@@ -33,7 +32,7 @@ pub use self::headers::fill_header_gaps;
 pub use self::messages::MAX_RESPONSE_BYTES;
 pub use self::peers::Peers;
 pub use self::posted_certificates::follow_checkpoints;
-pub use self::server::{build_segment_router, build_sync_router};
+pub use self::server::{build_segment_router, build_sync_router, collect_segments};
 pub use self::settled::wait_for_fork;
 
 /// The pause after a failed request, before the next peer is asked.

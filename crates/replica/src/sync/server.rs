@@ -126,12 +126,11 @@ async fn list_segments(
     State(replica): State<Replica>,
     Query(query): Query<SegmentQuery>,
 ) -> Result<Vec<u8>, ApiError> {
-    let read =
-        move |index| replica.get_checkpoint_segment(query.log_root, query.segment_count, index);
-    read_page(&READ_PERMITS, move || collect_segments(query.start, read)).await
+    let (log, SegmentQuery { log_root, segment_count, start }) = (replica.get_stored_log(), query);
+    read_page(&READ_PERMITS, move || log.collect_segments(log_root, segment_count, start)).await
 }
 
-pub(super) fn collect_segments(
+pub fn collect_segments(
     start: u64,
     read: impl Fn(u64) -> Result<Option<ProvedSegment>, StoreError>,
 ) -> Result<Vec<ProvedSegment>, StoreError> {

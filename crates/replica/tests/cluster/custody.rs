@@ -12,13 +12,14 @@ use tovana_api::{
     Custody, CustodyRequest, CustodyStatement, ErrorCode, PaymentQuery, ReceiptResponse,
     ReceiptWithCustody, SignedLog, route,
 };
+use tovana_archive::Archive;
 use tovana_client::{Client, ClientError};
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{
     Address, BaseHeight, Digest, Header, Parameters, Receipt, Signature, decode, encode,
 };
-use tovana_replica::Peer;
+use tovana_replica::{Peer, StoredLog};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::damage::assert_unavailable;
@@ -283,7 +284,7 @@ async fn is_next_block_signed(cluster: &Cluster, block_count: u32) -> bool {
     wait_for(async { while read_signed_count(cluster, 0).await < Some(header.segment_count) {} })
         .await;
     read_signed_count(cluster, 1).await;
-    watcher
+    (watcher.get_stored_log())
         .get_custody_statement()
         .unwrap()
         .is_some_and(|it| it.segment_count >= header.segment_count)
@@ -307,6 +308,29 @@ async fn a_watcher_leaves_a_log_that_it_might_not_settle_in_time_to_the_operator
         broadcast_tag(&cluster, &tag).await;
         assert!(!is_next_block_signed(&cluster, block_count).await, "it signs after {tag:?}");
     }
+}
+
+/// The files of a running node are locked, as those of one that hangs are.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_running_watcher_has_the_log_in_its_custody() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.start_all().await;
+    let header = cluster.execute_transfers(0, 1).await.remove(0).certified_header.header;
+    wait_for(async { while read_signed_count(&cluster, 1).await < Some(header.segment_count) {} })
+        .await;
+    let (directory, genesis) = (cluster.get_directory(1), cluster.ledger.genesis.clone());
+    let archive = Archive::open(&cluster.archive, genesis.compute_network_id(), &directory, None);
+    let (archive, copy_directory) = (archive.unwrap(), directory.with_extension("copy"));
+    let copy = StoredLog::open_copy(&directory, &copy_directory, &archive, genesis.into()).unwrap();
+
+    assert!(copy.get_custody_statement().unwrap().unwrap().segment_count >= header.segment_count);
+    let segments = copy.read_segments(header.log_root, header.segment_count, 0).await.unwrap();
+    assert_eq!(segments.len() as u64, header.segment_count);
+    std::fs::remove_dir_all(copy_directory).unwrap();
+    let receipts = cluster.execute_transfers(0, 1).await;
+    cluster.stop_node(1).await;
+    cluster.start_node(1).await;
+    cluster.assert_proved(1, &receipts).await;
 }
 
 /// An exit reads the account's last action from the watchers, of which one may withhold its signature.

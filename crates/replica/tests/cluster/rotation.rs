@@ -3,8 +3,10 @@
 use tovana_ledger::Queries;
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::{Action, Era, Parameters};
+use tovana_replica::CertifiedLog as _;
 
 use crate::cluster::{Cluster, wait_for, wait_until};
+use crate::custody::read_signed_count;
 
 const EPOCH_LENGTH: u32 = 20;
 
@@ -47,6 +49,16 @@ async fn replace_operators(era: Era) {
         wait_until(|| !cluster.get_replica(leaver as usize).is_voting()).await;
         cluster.stop_node(leaver as usize).await;
         receipts.extend(cluster.execute_transfers(2, 5).await);
+    }
+
+    // No checkpoint has the first change, so one header could not settle the later blocks.
+    let first_end = cluster.get_replica(2).get_stored_log().get_epoch_end(0).unwrap().unwrap();
+    let head_count = cluster.get_replica(2).get_view().header.segment_count;
+    let watcher = cluster.get_replica(4);
+    wait_for(watcher.wait_for_view(|view| view.header.segment_count >= head_count)).await;
+    if era == Era::NEWEST {
+        read_signed_count(&cluster, 4).await;
+        assert!(read_signed_count(&cluster, 4).await <= Some(first_end.header.segment_count));
     }
 
     // An operator's jump to a snapshot and a watcher's replay both cross the epoch changes.

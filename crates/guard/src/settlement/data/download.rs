@@ -51,6 +51,15 @@ pub(super) struct Downloader {
     active_roots: Mutex<HashSet<Digest>>,
 }
 
+/// Removes a root from the active ones when its download ends or is cancelled.
+struct ActiveRoot<'a>(&'a Mutex<HashSet<Digest>>, Digest);
+
+impl Drop for ActiveRoot<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
+}
+
 impl Downloader {
     pub fn new(
         data: Arc<CheckpointData>,
@@ -74,7 +83,7 @@ impl Downloader {
         if !self.active_roots.lock().insert(log.root) {
             return Ok(());
         }
-        let mut result = Ok(());
+        let (_active_root, mut result) = (ActiveRoot(&self.active_roots, log.root), Ok(()));
         while result.is_ok()
             && let Some(start) = self.data.find_missing(log, range.clone())
         {
@@ -85,7 +94,6 @@ impl Downloader {
                 false => self.store_page(log, start..range.end).await,
             };
         }
-        self.active_roots.lock().remove(&log.root);
         result
     }
 

@@ -103,12 +103,6 @@ impl CheckpointData {
         self.has_archive_fault.load(Ordering::Relaxed)
     }
 
-    /// Whether the stored segments exceed the size that the header states, which ends the download.
-    pub fn is_understated(&self, checkpoint: &CheckpointRecord) -> bool {
-        let start = checkpoint.get_segment_range().start;
-        self.index.read().count_bytes(checkpoint.into(), start) > checkpoint.get_data_weight()
-    }
-
     /// Returns once one copy is durable. A mirror that fails must not stop settlement.
     pub fn insert_segments(&self, segments: VerifiedSegments) -> Result<(), StoreError> {
         let key = segments.get_key();

@@ -1,19 +1,26 @@
 //! Decides what to download: pending checkpoints, segments that a reader missed, and lost pages.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tovana_ledger::schedule::CheckpointRecord;
 use tovana_transport::run_blocking;
 
 use super::download::Downloader;
-use super::{archiving, migration, server};
+use super::{CheckpointData, archiving, migration, server};
 use crate::health::Duty;
+use crate::settlement::SettledView;
 use crate::{Guard, Service};
 
 const CONCURRENT_DOWNLOADS: usize = 8;
 /// Keeps a withheld checkpoint from causing a request to every peer for every base block.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A peer can serve a checkpoint for ever, one segment at a time. After this time, the downloads
+/// start again with the checkpoints that are then pending, and repeat one page each at most.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn build_service(guard: &Guard) -> Service {
     Service::from_task("download", run)
@@ -27,8 +34,10 @@ async fn run(guard: Guard) -> anyhow::Result<()> {
         guard.peers.watch_directory(),
         guard.keys.get_address(),
     );
+    let (data, views) = (&guard.settlement.data, guard.settlement.watch_view());
+    let list_pending = |view: &Arc<SettledView>| view.list_pending_checkpoints().collect();
     tokio::select! {
-        result = store_pending_checkpoints(&guard, &downloader) => result,
+        result = store_pending_checkpoints(data, &downloader, views, list_pending) => result,
         result = store_missing_segments(&guard, &downloader) => result,
         result = index_restored_pages(&guard) => result,
         result = archiving::run(&guard, &downloader) => result,
@@ -36,10 +45,14 @@ async fn run(guard: Guard) -> anyhow::Result<()> {
 }
 
 /// Runs long before settlement executes them, while their data can still be demanded.
-async fn store_pending_checkpoints(guard: &Guard, downloader: &Downloader) -> anyhow::Result<()> {
-    let (data, mut views) = (&guard.settlement.data, guard.settlement.watch_view());
+pub(super) async fn store_pending_checkpoints<V>(
+    data: &CheckpointData,
+    downloader: &Downloader,
+    mut views: watch::Receiver<V>,
+    list_pending: impl Fn(&V) -> Vec<CheckpointRecord>,
+) -> anyhow::Result<()> {
     loop {
-        let mut pending: Vec<_> = views.borrow_and_update().list_pending_checkpoints().collect();
+        let mut pending = list_pending(&views.borrow_and_update());
         pending.retain(|checkpoint| !data.is_stored(checkpoint));
         data.failed_indexes.send_if_modified(|indexes| {
             indexes.retain(|index| pending.iter().any(|checkpoint| checkpoint.index == *index));
@@ -53,7 +66,8 @@ async fn store_pending_checkpoints(guard: &Guard, downloader: &Downloader) -> an
                 .send_if_modified(|it| result.is_err() && it.insert(checkpoint.index));
             result.err()
         });
-        let errors: Vec<_> = downloads.buffer_unordered(CONCURRENT_DOWNLOADS).collect().await;
+        let round = downloads.buffer_unordered(CONCURRENT_DOWNLOADS).collect::<Vec<_>>();
+        let Ok(errors) = timeout(ROUND_TIMEOUT, round).await else { continue };
         match errors.into_iter().flatten().next() {
             Some(error) => {
                 tracing::debug!("checkpoint data is unavailable: {error}");

@@ -4,13 +4,17 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
+use tovana_ledger::schedule::{Availability, LogPosition};
+use tovana_protocol::base::OutputKey;
 use tovana_protocol::{
-    Action, Address, Operation, SecretKey, Segment, SignedAction, decode, encode,
+    Action, Address, BaseHeight, Operation, SecretKey, Segment, SideHeight, SignedAction, decode,
+    encode,
 };
 use tovana_storage::{MemoryDisk, Scrubber};
 use tovana_transport::peer::Peer;
 
 use super::download::{DownloadError, Downloader};
+use super::service::store_pending_checkpoints;
 use super::*;
 use crate::side_chain::SegmentSource;
 
@@ -270,4 +274,63 @@ fn the_pages_of_an_earlier_mirror_are_converted() {
     migration::import_mirror(&data).unwrap();
     assert_eq!(disk.list_files().len(), 1);
     log.assert_stored(&data, 4..SEGMENT_COUNT);
+}
+
+/// Serves `own_log` at once, and any other log as a peer that sends one segment a second.
+struct SlowSource {
+    own_log: Arc<TestLog>,
+    slow_tree: merkle::Tree,
+}
+
+impl SegmentSource for SlowSource {
+    fn read_segments(&self, log: LogId, start: u64) -> BoxFuture<'_, Vec<ProvedSegment>> {
+        if log == self.own_log.id {
+            return self.own_log.read_segments(log, start);
+        }
+        let proved = (SLOW_SEGMENT, self.slow_tree.prove(start, log.segment_count).unwrap());
+        tokio::time::sleep(Duration::from_secs(1)).map(|()| vec![proved]).boxed()
+    }
+}
+
+const SLOW_SEGMENT: Segment = Segment::Import(BaseHeight(1));
+
+fn build_checkpoint(index: u64, log: LogId) -> CheckpointRecord {
+    let start = LogPosition {
+        log: merkle::Accumulator::default(),
+        weight: 0,
+        side_height: SideHeight(0),
+        next_committee: Digest::ZERO,
+    };
+    CheckpointRecord {
+        index,
+        height: BaseHeight(1),
+        start,
+        segment_count: log.segment_count,
+        log_root: log.root,
+        weight: u64::MAX,
+        imported_height: BaseHeight(0),
+        poster_key: OutputKey([1; 32]),
+        availability: Availability::NotDemanded,
+    }
+}
+
+/// The slow checkpoint becomes void, and the node's own one replaces it.
+#[tokio::test(start_paused = true)]
+async fn checkpoint_that_is_served_slowly_stalls_no_later_download() {
+    let (own_log, data) = (TestLog::new(1), open_data(&MemoryDisk::new(0)));
+    let slow_tree: merkle::Tree = vec![SLOW_SEGMENT.compute_digest(); 4_000].into_iter().collect();
+    let slow_log = LogId { root: slow_tree.compute_root(), segment_count: 4_000 };
+    let own_checkpoint = build_checkpoint(1, own_log.id);
+    let downloader = build_downloader(&data, Arc::new(SlowSource { own_log, slow_tree }), vec![]);
+    let (pending, views) = watch::channel(vec![build_checkpoint(0, slow_log)]);
+    let replace_checkpoint = async {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        pending.send_replace(vec![own_checkpoint.clone()]);
+        tokio::time::sleep(Duration::from_secs(300)).await;
+    };
+    tokio::select! {
+        result = store_pending_checkpoints(&data, &downloader, views, Vec::clone) => result.unwrap(),
+        () = replace_checkpoint => {}
+    }
+    assert!(data.is_stored(&own_checkpoint));
 }

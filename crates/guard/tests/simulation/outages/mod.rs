@@ -12,6 +12,7 @@ use self::watcher::{Omission, Watcher};
 use self::world::{Attack, World};
 
 const MAX_HEIGHT: u32 = 30_000;
+const CRASH_HEIGHT: BaseHeight = BaseHeight(3_000);
 /// The seal that follows a void or an absence at the last moment takes this long to confirm.
 const SEAL_DELAY_BLOCKS: u32 = 7;
 
@@ -117,6 +118,65 @@ fn no_quorum_delays_an_exit() {
     run_schedules(32..=48, &cases, |random, coverage| run_faulty_quorum(random, coverage, None));
 }
 
+/// The watcher stays up, and the operators crash at [`CRASH_HEIGHT`], when a user posts an exit.
+/// Returns the world once that exit has executed.
+fn run_operator_outage(lag_segments: usize, outage_blocks: u32, outbid_blocks: u32) -> World {
+    let (mut world, mut watcher) = (World::new(None), Watcher::new(None));
+    while world.is_exit_waiting(CRASH_HEIGHT) {
+        let height = world.get_height();
+        if height < CRASH_HEIGHT && (height.0.is_multiple_of(50) || height.next() == CRASH_HEIGHT) {
+            world.certify_block(None);
+        }
+        let held_count = world.log.len().saturating_sub(lag_segments);
+        watcher.run_block(&mut world, Some(held_count), height < CRASH_HEIGHT);
+        if height >= CRASH_HEIGHT.add_blocks(outage_blocks) {
+            world.run_operators();
+        }
+        if height >= CRASH_HEIGHT && height < CRASH_HEIGHT.add_blocks(outbid_blocks) {
+            world.post_demand(0..=u64::MAX);
+            world.drop_data_posts();
+        }
+        world.mine_block(height.next() == CRASH_HEIGHT, false);
+    }
+    world
+}
+
+fn assert_log_has_settled(world: &World) {
+    let settled_count = world.count_settled_segments();
+    assert!(settled_count == world.count_segments(), "forced progress overtakes a receipt");
+}
+
+#[test]
+fn receipt_that_the_watcher_lacks_survives_an_outage_of_31_hours() {
+    assert_log_has_settled(&run_operator_outage(1, 31 * 60, 0));
+}
+
+#[test]
+fn receipt_that_the_watcher_holds_survives_the_loss_of_all_operators() {
+    let world = run_operator_outage(0, MAX_HEIGHT, 0);
+    assert_log_has_settled(&world);
+    assert_eq!(world.get_height(), CRASH_HEIGHT.add_blocks(world.parameters.inclusion_timeout));
+}
+
+/// The watcher cannot tell this from the previous test, in which it must seal.
+#[test]
+#[should_panic(expected = "forced progress overtakes a receipt")]
+fn receipt_that_the_watcher_lacks_survives_an_outage_of_three_days() {
+    assert_log_has_settled(&run_operator_outage(1, 3 * 1_440, 0));
+}
+
+#[test]
+fn outbid_data_posts_reorder_no_receipt() {
+    assert_log_has_settled(&run_operator_outage(0, MAX_HEIGHT, 3 * 1_440));
+}
+
+#[test]
+#[should_panic(expected = "the exit is late")]
+fn outbid_data_posts_delay_no_exit() {
+    let world = run_operator_outage(0, MAX_HEIGHT, 3 * 1_440);
+    assert!(world.get_height() <= CRASH_HEIGHT.add_blocks(2 * 1_440), "the exit is late");
+}
+
 /// Checks that no schedule of `attack` delays an exit, and that one does without `rule`.
 fn check_rule_defeats_attack(rule: Omission, attack: Attack) {
     run_schedules(8..=12, &[], |random, coverage| run_attack(random, coverage, None, attack));
@@ -125,12 +185,12 @@ fn check_rule_defeats_attack(rule: Omission, attack: Attack) {
 
 #[test]
 fn checkpoint_that_only_the_guard_can_download_delays_no_exit() {
-    check_rule_defeats_attack(Omission::ReplicaCheck, Attack::ServeGuardOnly);
+    check_rule_defeats_attack(Omission::PrefixOfStored, Attack::ServeGuardOnly);
 }
 
 #[test]
 fn overstated_checkpoint_of_the_custody_log_delays_no_exit() {
-    check_rule_defeats_attack(Omission::CustodyPosting, Attack::OverstateCustody);
+    check_rule_defeats_attack(Omission::SizeAudit, Attack::OverstateCustody);
 }
 
 /// Each seed is the first that fails without its rule.

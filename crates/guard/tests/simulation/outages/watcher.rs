@@ -1,14 +1,17 @@
 //! The honest watcher. One step a block replaces the tasks around its state machines.
 
+use tovana_guard::NodeKind;
+use tovana_guard::settlement::log_audit::{
+    LogEnd, LogIncrement, list_increments, weigh_postable_segment,
+};
 use tovana_guard::settlement::prefix::{DataStatus, PrefixPlanner, count_posted_segments};
 use tovana_guard::settlement::sealing::{CustodyReport, Sealer, SealerRecord};
-use tovana_guard::settlement::{Duty, needs_urgent_posting};
+use tovana_guard::settlement::{Duty, list_solo_postable};
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::Committee;
 use tovana_protocol::base::Tag;
 use tovana_replica::check_custody_limits;
-use tovana_settlement::LogId;
 use tovana_state::Tree;
 
 use super::world::World;
@@ -20,11 +23,12 @@ const DEMAND_DELAY_BLOCKS: u32 = 120;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Omission {
     CustodyLimits,
-    CustodyPosting,
     CustodyWait,
     FaultProof,
     Prefix,
-    ReplicaCheck,
+    /// The prefix of a checkpoint that the guard has downloaded.
+    PrefixOfStored,
+    SizeAudit,
     Uptime,
 }
 
@@ -69,7 +73,7 @@ impl Watcher {
             self.custody_count = held_count;
         }
         if sealer.process_schedule(&state, parameters) {
-            let report = self.build_report(world, &pending, held_count);
+            let report = self.build_report(world, held_count);
             if let Ok(Some(sealed_height)) = sealer.process_report(&state, parameters, report) {
                 world.post_seal(sealed_height);
             }
@@ -77,12 +81,9 @@ impl Watcher {
         self.sealer = Some(sealer);
         world.custody_count = self.custody_count;
         // A quorum can make the rounds of stripes last until the void, so only urgent posts count.
-        let custody_count =
-            self.custody_count * u64::from(self.applies_rule(Omission::CustodyPosting));
-        let parameters = world.parameters.clone();
-        world.post_log(held_count, |it| {
-            needs_urgent_posting(&state, &parameters, it, custody_count)
-        });
+        let urgent = list_solo_postable(&state, &world.parameters, NodeKind::Watcher);
+        let urgent_indexes = Vec::from_iter(urgent.map(|checkpoint| checkpoint.index));
+        world.post_log(held_count, |checkpoint| urgent_indexes.contains(&checkpoint.index));
         for checkpoint in &pending {
             self.handle_checkpoint(world, &state, checkpoint, held_count, has_quorum);
         }
@@ -92,7 +93,7 @@ impl Watcher {
         let (state, header) = (world.get_final_state(), &world.get_quorum(count).header);
         let (height, weight) = (schedule::get_progress(state).height, schedule::weigh_log(header));
         let is_within_limits = || {
-            check_custody_limits(state, &world.parameters, height, weight).is_ok()
+            check_custody_limits(state, &world.parameters, height, weight, 0).is_ok()
                 && pending.iter().all(|checkpoint| world.is_in_log(checkpoint, count))
         };
         count > self.custody_count
@@ -100,21 +101,23 @@ impl Watcher {
             && (is_within_limits() || !self.applies_rule(Omission::CustodyLimits))
     }
 
-    fn build_report(
-        &self,
-        world: &World,
-        pending: &[CheckpointRecord],
-        held_count: u64,
-    ) -> CustodyReport {
+    fn build_report(&self, world: &World, held_count: u64) -> CustodyReport {
         let (state, segment_count) = (world.get_final_state(), self.custody_count);
         let (settled, admitted) =
             (schedule::get_settled_position(state).log, schedule::get_admitted_position(state).log);
         if segment_count <= settled.get_leaf_count() || !self.applies_rule(Omission::CustodyWait) {
             return CustodyReport::Settled;
         }
-        let has_conflict = (pending.iter())
-            .any(|it| it.segment_count <= held_count && !world.is_in_log(it, held_count))
-            || world.fork_root == Some(settled.compute_root());
+        let is_true = |increment: &LogIncrement| {
+            let segments = &world.get_quorum(segment_count).segments;
+            let weights = increment
+                .get_segment_range()
+                .map(|it| weigh_postable_segment(&segments[it as usize]));
+            [increment.start, increment.end].iter().all(|end| world.has_prefix(end.log, held_count))
+                && (increment.has_weight(weights.sum()) || !self.applies_rule(Omission::SizeAudit))
+        };
+        let custody = LogEnd::from(&world.get_quorum(segment_count).header);
+        let is_misstated = !list_increments(state, custody).iter().all(is_true);
         let is_refused = || {
             let checkpoint =
                 world.get_quorum(held_count).sign_checkpoint(admitted.get_leaf_count());
@@ -122,9 +125,8 @@ impl Watcher {
             !world.observe_tag(&mut state.clone(), world.get_height().next(), &tag)
         };
         let has_fault_proof = self.applies_rule(Omission::FaultProof)
-            && (has_conflict || (admitted.get_leaf_count() < segment_count && is_refused()));
-        let log = LogId { root: world.get_quorum(segment_count).header.log_root, segment_count };
-        CustodyReport::Unsettled { log, has_fault_proof }
+            && (is_misstated || (admitted.get_leaf_count() < segment_count && is_refused()));
+        CustodyReport::Unsettled { log: custody.log, has_fault_proof }
     }
 
     fn handle_checkpoint(
@@ -146,12 +148,12 @@ impl Watcher {
         }
         let duty = Duty::new(&Committee::from_iter([]), &WATCHER.get_address());
         let planner = PrefixPlanner { duty, custody_count: self.custody_count, has_live_quorum };
-        let is_in_replica = is_in_replica || !self.applies_rule(Omission::ReplicaCheck);
         let status = DataStatus { is_stored, is_in_replica };
         let count = planner.select_max_count(state, &world.parameters, checkpoint, status);
         if let Some(count) = count.map(|max_count| max_count.min(held_count))
             && count > count_posted_segments(state, checkpoint)
             && self.applies_rule(Omission::Prefix)
+            && (!is_stored || self.applies_rule(Omission::PrefixOfStored))
         {
             world.post_tags(world.get_quorum(count).build_prefix_tags(checkpoint));
         }

@@ -7,6 +7,7 @@ use tovana_ledger::schedule::{self, Availability, BlockContext, CheckpointRecord
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::{Seal, Tag, Transaction, WatcherDemand};
 use tovana_protocol::{BaseHeight, Digest, Era, NetworkId, Parameters, Segment};
+use tovana_settlement::LogId;
 use tovana_state::Tree;
 
 /// More than the quorum certifies until the void.
@@ -96,9 +97,14 @@ impl World {
         segment_count.checked_sub(1).map_or(&self.genesis_quorum, |index| &self.log[index as usize])
     }
 
+    /// Whether the first `held_count` segments begin with `log`.
+    pub fn has_prefix(&self, log: LogId, held_count: u64) -> bool {
+        log.segment_count <= held_count
+            && self.get_quorum(log.segment_count).header.log_root == log.root
+    }
+
     pub fn is_in_log(&self, checkpoint: &CheckpointRecord, held_count: u64) -> bool {
-        checkpoint.segment_count <= held_count
-            && self.get_quorum(checkpoint.segment_count).header.log_root == checkpoint.log_root
+        self.has_prefix(checkpoint.into(), held_count)
     }
 
     /// The block imports the final base blocks, up to `max_height`.
@@ -154,6 +160,10 @@ impl World {
     /// Keeps every waiting checkpoint, prefix and data post out of the next block.
     pub fn drop_log_posts(&mut self) {
         self.mempool.retain(|tag| matches!(tag, Tag::Seal(_) | Tag::WatcherDemand(_)));
+    }
+
+    pub fn drop_data_posts(&mut self) {
+        self.mempool.retain(|tag| !matches!(tag, Tag::PostedSegments(_) | Tag::PrefixSegments(_)));
     }
 
     pub fn run_operators(&mut self) {

@@ -399,14 +399,21 @@ fn only_proofs_of_transactions_over_16_kib_share_a_quarter_of_the_quota() {
     }
 }
 
-/// From era 3 on, it counts toward the quota of failed operations.
+/// From era 3 on, it counts toward the quota of failed operations, as an empty report does.
 #[test]
-fn failed_operation_that_reads_no_transaction_writes_no_quota_in_era_2() {
-    let mut network = start_network(ERA, 4);
-    let proof = build_proof(0, network.mine_block(Vec::new()));
-    let root = network.state.compute_root();
-    assert_eq!(network.log_segment(Segment::Operations(vec![encode(&proof)])).len(), 1);
-    assert_eq!(network.state.compute_root() == root, ERA < Era::Three);
+fn failed_operation_that_reads_no_transaction_writes_no_proof_quota() {
+    let list_written_keys = |is_proof| {
+        let mut network = start_network(ERA, 4);
+        let proof = build_proof(0, network.mine_block(Vec::new()));
+        let operation = if is_proof { proof } else { Operation::ReportEquivocation(Vec::new()) };
+        let previous = network.state.clone();
+        assert_eq!(network.log_segment(Segment::Operations(vec![encode(&operation)])).len(), 1);
+        assert_eq!(network.state.compute_root() == previous.compute_root(), ERA < Era::Three);
+        let entries = Vec::from_iter(previous.iter());
+        let written = network.state.iter().filter(|entry| !entries.contains(entry));
+        Vec::from_iter(written.map(|(key, _)| *key))
+    };
+    assert_eq!(list_written_keys(true), list_written_keys(false));
 }
 
 /// A wallet signs a withdrawal again when operators report its nonce as used, so a quorum can hold

@@ -16,9 +16,11 @@ mod tests;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tovana_guard::settlement::is_solo_postable;
+use tovana_guard::NodeKind;
+use tovana_guard::settlement::list_solo_postable;
+use tovana_guard::settlement::log_audit::weigh_postable_segment;
 use tovana_guard::side_chain::LogId;
-use tovana_ledger::schedule::{self, Availability, CheckpointRecord, Progress, SEGMENT_WEIGHT};
+use tovana_ledger::schedule::{self, Availability, CheckpointRecord, Progress};
 use tovana_protocol::{BaseHeight, Digest, Genesis, Header, Segment};
 use tovana_replica::{AuditCursor, Lineage, StoreError};
 use tovana_state::Tree;
@@ -45,16 +47,16 @@ impl SettlementSummary {
         let header = Header::from_genesis(genesis);
         let has_margin = schedule::check_receipts_allowed(records, &parameters, &header).is_ok();
         // Anyone can demand data. That only counts once less than `max_availability_delay` is left.
-        let is_timely = |checkpoint: &&CheckpointRecord| {
+        let is_timely = |checkpoint: &CheckpointRecord| {
             let is_demanded = matches!(checkpoint.availability, Availability::Demanded { .. });
             has_margin
-                && is_solo_postable(records, &parameters, checkpoint)
                 && !(is_demanded && progress.height >= checkpoint.get_window_end(&parameters))
         };
+        let postable = list_solo_postable(records, &parameters, NodeKind::Operator);
         Self {
             progress,
             ledger_root: ledger.compute_root(),
-            timely_count: checkpoints.iter().take_while(is_timely).count(),
+            timely_count: postable.take_while(is_timely).count(),
             checkpoints,
         }
     }
@@ -183,13 +185,12 @@ impl Audit {
         if !log.has_prefix(checkpoint.into())? {
             return Ok(Err(Suspension::OtherLog(index)));
         }
-        let (mut weight, mut height, mut is_postable) = (0, previous_height, true);
+        let (mut weight, mut height) = (Some(0), previous_height);
         for segment_index in checkpoint.get_segment_range() {
             let Some(segment) = log.read_segment(segment_index)? else {
                 return Ok(Err(Suspension::OtherLog(index)));
             };
-            weight += SEGMENT_WEIGHT + segment.count_bytes() as u64;
-            is_postable &= segment.check_limits().is_ok();
+            weight = weight.and_then(|sum| Some(sum + weigh_postable_segment(&segment)?));
             if segment == Segment::Import(height.next()) {
                 height = height.next();
             }
@@ -200,8 +201,8 @@ impl Audit {
         }
         // After forced progress, settlement may have imported more than the log of a checkpoint.
         let declared =
-            (checkpoint.get_data_weight(), checkpoint.imported_height.max(previous_height));
-        if !is_postable || declared != (weight, height) {
+            (Some(checkpoint.get_data_weight()), checkpoint.imported_height.max(previous_height));
+        if declared != (weight, height) {
             self.false_index = Some(index);
             return Ok(Err(Suspension::FalseCheckpoint(index)));
         }

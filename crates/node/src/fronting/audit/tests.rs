@@ -1,6 +1,7 @@
 //! The audit against the real schedule. The test network's state is both the replica's and settlement's.
 
 use tovana_ledger::Queries;
+use tovana_ledger::schedule::Quorum;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::Tag;
 use tovana_protocol::merkle::Accumulator;
@@ -103,13 +104,34 @@ fn checkpoint_that_one_node_could_not_post_covers_nothing() {
         let mut world = World::start(Era::NEWEST);
         world.checkpoint_withdrawal(|_| {});
         let limit = world.network.config.parameters.get_max_solo_posted_bytes();
-        world.checkpoint_withdrawal(|quorum| {
-            quorum.header.byte_count += limit + excess_bytes - schedule::weigh_log(&quorum.header);
+        let end_weight = schedule::get_admitted_position(&world.network.state).weight + limit;
+        world.checkpoint_withdrawal(|Quorum { header, .. }| {
+            header.byte_count += end_weight + excess_bytes - schedule::weigh_log(header);
         });
         let TestNetwork { state, genesis, .. } = &world.network;
         SettlementSummary::from_stores(state, state, genesis).timely_count
     };
     assert_eq!([0, 1].map(count_timely), [2, 1]);
+}
+
+/// No watcher attests, so each checkpoint stays pending for `availability_window`.
+#[test]
+fn peak_load_is_covered_while_a_watcher_lags_12_hours() {
+    const KEYED_PAYMENT_BYTES: u64 = 230;
+    let count_uncovered = |payments_per_second: u64| {
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
+        for _ in 0..72 {
+            network.mine_blocks(9);
+            network.quorum.header.byte_count += 600 * payments_per_second * KEYED_PAYMENT_BYTES;
+            network.post_checkpoint();
+        }
+        let summary =
+            SettlementSummary::from_stores(&network.state, &network.state, &network.genesis);
+        assert_eq!(summary.checkpoints.len(), 72);
+        summary.checkpoints.len() - summary.timely_count
+    };
+    assert_eq!(count_uncovered(3_000), 0);
+    assert!(count_uncovered(4_000) > 0);
 }
 
 #[test]
@@ -132,12 +154,15 @@ fn false_checkpoint_ends_the_coverage_even_if_a_true_one_follows() {
     }
 }
 
+/// Empty operations take 9 times as many posts as their bytes suggest.
 #[test]
-fn segment_that_no_post_can_hold_ends_the_coverage() {
-    let mut world = World::start(Era::NEWEST);
-    world.network.log_segment(Segment::Operations(vec![vec![0; 1 << 20]]));
-    world.checkpoint_withdrawal(|_| {});
-    assert_eq!(world.run_audit(), (0, Some(Suspension::FalseCheckpoint(0))));
+fn segment_that_no_post_can_hold_or_that_wastes_posts_ends_the_coverage() {
+    for operations in [vec![vec![0; 1 << 20]], vec![Vec::new(); 256]] {
+        let mut world = World::start(Era::NEWEST);
+        world.network.log_segment(Segment::Operations(operations));
+        world.checkpoint_withdrawal(|_| {});
+        assert_eq!(world.run_audit(), (0, Some(Suspension::FalseCheckpoint(0))));
+    }
 }
 
 #[test]

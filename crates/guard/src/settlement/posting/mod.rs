@@ -8,7 +8,10 @@
 //!
 //! A watcher's turn comes last. A quorum chooses its log, so it spends only coins that it can spare.
 
+mod urgent;
+
 use std::collections::HashMap;
+use std::ops::Range;
 
 use bitcoin::hashes::siphash24;
 use futures::FutureExt as _;
@@ -19,11 +22,12 @@ use tovana_broadcaster::{Bidding, Class, Post};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYTES};
-use tovana_protocol::base::{PostedSegments, PrefixSegments, Tag};
-use tovana_protocol::{Amount, BaseHeight, Digest, Parameters};
-use tovana_state::ReadStore;
+use tovana_protocol::base::{MAX_DISPUTE_SLOTS, PostedSegments, PrefixSegments, Tag};
+use tovana_protocol::{Amount, BaseHeight, Digest, Parameters, merkle};
 use tovana_transport::run_blocking;
 
+pub use self::urgent::list_solo_postable;
+use self::urgent::post_urgent_data;
 use super::SettledView;
 use super::duty::{Duty, get_round_blocks};
 use crate::{Guard, NodeKind};
@@ -34,6 +38,8 @@ const STRIPE_BYTES: u64 = 16 * MAX_POST_BYTES as u64;
 const SHARED_SLOT_COUNT: usize = 250;
 /// Bounds the memory that unconfirmed posts take to 50 MB.
 const MAX_QUOTA: usize = 128;
+/// The broadcaster raises a bid to at least twice this once a block has outbid it.
+const MIN_RAISED_FEE: Amount = Amount(512);
 
 /// A post, and the last height at which it counts.
 type DataPost = (Post, BaseHeight);
@@ -42,12 +48,38 @@ type DataPost = (Post, BaseHeight);
 struct Quota {
     slot_count: usize,
     min_slot_count: usize,
+    max_slot_count: usize,
+    /// The least bid of the next posts, if the quota does not shrink to avoid full blocks.
+    min_fee: Option<Amount>,
 }
 
 impl Quota {
     fn new(operator_count: usize) -> Self {
         let slot_count = (SHARED_SLOT_COUNT / operator_count.max(1)).clamp(1, MAX_QUOTA);
-        Self { slot_count, min_slot_count: slot_count }
+        Self { slot_count, min_slot_count: slot_count, max_slot_count: MAX_QUOTA, min_fee: None }
+    }
+
+    fn from_fixed_count(slot_count: usize) -> Self {
+        Self {
+            slot_count,
+            min_slot_count: slot_count,
+            max_slot_count: slot_count,
+            min_fee: Some(Amount::ZERO),
+        }
+    }
+
+    /// Takes the number of full blocks that the last posts missed, and the base fee.
+    ///
+    /// If each batch started at the base fee, an attacker could buy every other block at that price.
+    /// Now each block that it buys doubles the price, which halves again in 22 batches.
+    fn adjust_min_fee(&mut self, missed_block_count: u32, base_fee: Amount) {
+        self.min_fee = self.min_fee.map(|Amount(fee)| match missed_block_count {
+            0 => Amount(fee - fee.div_ceil(32)),
+            count => {
+                let first_fee = fee.max(base_fee.0).max(MIN_RAISED_FEE.0);
+                Amount(first_fee.saturating_mul(2u64.saturating_pow(count)))
+            }
+        });
     }
 
     /// Takes over the slots of absent operators, and returns them. `used_slot_count` is what all
@@ -55,13 +87,16 @@ impl Quota {
     fn adjust_to_block(&mut self, used_slot_count: usize) {
         let scaled =
             self.slot_count * SHARED_SLOT_COUNT / used_slot_count.max(SHARED_SLOT_COUNT / 2);
-        self.slot_count = scaled.clamp(self.min_slot_count, MAX_QUOTA);
+        self.slot_count = scaled.clamp(self.min_slot_count, self.max_slot_count);
     }
 }
 
+fn is_demanded(checkpoint: &CheckpointRecord) -> bool {
+    matches!(checkpoint.availability, Availability::Demanded { .. })
+}
+
 fn list_demanded(view: &SettledView) -> impl Iterator<Item = CheckpointRecord> {
-    (view.list_pending_checkpoints())
-        .filter(|checkpoint| matches!(checkpoint.availability, Availability::Demanded { .. }))
+    view.list_pending_checkpoints().filter(is_demanded)
 }
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
@@ -92,98 +127,14 @@ async fn post_stripes(guard: Guard) -> anyhow::Result<()> {
                 build_posts(guard, checkpoint, duty, *round, &sender)
             })
         });
-        let quota = Quota::new(committee.get_operators().len());
-        tokio::try_join!(produce, confirm_posts(&guard, receiver, quota))?;
+        let mut quota = Quota::new(committee.get_operators().len());
+        tokio::try_join!(produce, confirm_posts(&guard, receiver, &mut quota))?;
 
         let round_blocks = get_round_blocks(&guard.genesis.parameters);
         guard
             .settlement
             .wait_for_height(guard.base.get_finalized_height().add_blocks(round_blocks))
             .await;
-    }
-}
-
-/// Lists the demanded checkpoints that have half of `max_availability_delay` left at most.
-fn list_overdue(
-    view: &SettledView,
-    parameters: &Parameters,
-) -> impl Iterator<Item = CheckpointRecord> {
-    list_demanded(view).take_while(|checkpoint| {
-        checkpoint.get_posting_deadline(parameters).count_blocks_since(view.height)
-            <= parameters.max_availability_delay / 2
-    })
-}
-
-/// Whether a node posts an overdue `checkpoint` of its log, whoever is on duty.
-///
-/// `custody_count` is the segment count of a watcher's custody log. The watcher has measured that
-/// log, so a header that overstates its size does not exclude it.
-pub fn needs_urgent_posting(
-    records: &impl ReadStore,
-    parameters: &Parameters,
-    checkpoint: &CheckpointRecord,
-    custody_count: u64,
-) -> bool {
-    checkpoint.segment_count <= custody_count || is_solo_postable(records, parameters, checkpoint)
-}
-
-/// Whether one node can post `checkpoint` and its pending predecessors in time, with no help.
-pub fn is_solo_postable(
-    records: &impl ReadStore,
-    parameters: &Parameters,
-    checkpoint: &CheckpointRecord,
-) -> bool {
-    let settled_weight = schedule::get_settled_position(records).weight;
-    checkpoint.weight.saturating_sub(settled_weight) <= parameters.get_max_solo_posted_bytes()
-}
-
-/// Posts what a watcher's custody and an operator's Payouts depend on, whoever is on duty. A quorum
-/// can make each round of [`post_stripes`] last until the deadline, by adding data after those checkpoints.
-async fn post_urgent_data(guard: Guard) -> anyhow::Result<()> {
-    let parameters = &guard.genesis.parameters;
-    loop {
-        guard
-            .settlement
-            .wait_for_view(|view| list_overdue(view, parameters).next().is_some())
-            .await;
-        // An operator's custody has no size limit.
-        let custody_count = match guard.kind {
-            NodeKind::Operator => 0,
-            NodeKind::Watcher => guard.side_chain.fetch_custody_count().await,
-        };
-        let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
-        // Operators escalate their bids, so they must not outbid each other.
-        let quota = Quota::new(match guard.kind {
-            NodeKind::Operator => view.ledger.get_committee().get_operators().len(),
-            NodeKind::Watcher => 1,
-        });
-        let urgent: Vec<_> = list_overdue(&view, parameters)
-            .take_while(|it| needs_urgent_posting(&view.records, parameters, it, custody_count))
-            .collect();
-        drop(view);
-        let (data, mut checkpoints) = (&guard.settlement.data, Vec::new());
-        for checkpoint in urgent {
-            if data.is_stored(&checkpoint) {
-                checkpoints.extend((!is_fork(&guard, &checkpoint).await).then_some(checkpoint));
-            } else if checkpoint.segment_count <= custody_count
-                && !data.is_understated(&checkpoint)
-                && is_in_replica(&guard, &checkpoint).await
-            {
-                // A slow peer can stall the downloads of pending checkpoints, but not this one.
-                request_download(&guard, checkpoint).await?;
-            }
-        }
-        let (sender, receiver) = mpsc::channel(1);
-        let produce = run_blocking(&guard, move |guard| {
-            checkpoints.iter().try_for_each(|checkpoint| {
-                let first_index = rand::random_range(checkpoint.get_segment_range());
-                let indexes = list_unposted(guard, checkpoint, first_index);
-                let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
-                send_posts(guard, checkpoint, indexes, Tag::PostedSegments, deadline, &sender)
-            })
-        });
-        tokio::try_join!(produce, confirm_posts(&guard, receiver, quota))?;
-        guard.settlement.wait_for_height(guard.base.get_tip_height()).await;
     }
 }
 
@@ -218,11 +169,16 @@ pub async fn post_prefix_data(
                         *segment_index,
                     )
                 };
-                let build_tag = |post| Tag::PrefixSegments(PrefixSegments { header_digest, post });
+                let build_post = |post| {
+                    let tag = Tag::PrefixSegments(PrefixSegments { header_digest, post });
+                    build_post(guard, &tag, guard.genesis.parameters.challenge_reward)
+                };
                 let indexes = prefix.get_segment_range().filter(is_missing);
-                send_posts(guard, &prefix, indexes, build_tag, deadline, &sender)
+                let log = guard.settlement.data.load_log(&prefix)?;
+                send_posts(guard, (&prefix, &log), indexes, build_post, deadline, &sender)
             });
-            tokio::try_join!(produce, confirm_posts(guard, receiver, Quota::new(1)))?;
+            let mut quota = Quota::from_fixed_count(MAX_QUOTA);
+            tokio::try_join!(produce, confirm_posts(guard, receiver, &mut quota))?;
             next_height = next_height.max(guard.base.get_tip_height());
         } else {
             request_download(guard, prefix).await?;
@@ -280,83 +236,95 @@ fn build_posts(
     round: u32,
     sender: &mpsc::Sender<DataPost>,
 ) -> anyhow::Result<()> {
-    let (range, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
-    let stripe_length = (range.end - range.start).div_ceil(weight.div_ceil(STRIPE_BYTES));
+    let (range, stripe_length) =
+        (checkpoint.get_segment_range(), count_stripe_segments(checkpoint));
     let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
 
     // Nodes outside the committee all have every stripe, so each starts at another segment.
     let first_index = if duty.has_rank() { range.start } else { rand::random_range(range.clone()) };
-    let indexes = list_unposted(guard, checkpoint, first_index).filter(|index| {
+    let indexes = (first_index..range.end).chain(range.start..first_index).filter(|index| {
         is_on_stripe(duty, checkpoint.index, (index - range.start) / stripe_length, round)
+            && is_unposted(guard, checkpoint, *index)
     });
-    send_posts(guard, checkpoint, indexes, Tag::PostedSegments, deadline, sender)
+    let log = guard.settlement.data.load_log(checkpoint)?;
+    let fee_cap = guard.genesis.parameters.challenge_reward;
+    let build_post = |post| build_post(guard, &Tag::PostedSegments(post), fee_cap);
+    send_posts(guard, (checkpoint, &log), indexes, build_post, deadline, sender)
 }
 
-/// Starts at `first_index`, and wraps around. Each segment is checked when the iterator reaches it.
-fn list_unposted(
-    guard: &Guard,
-    checkpoint: &CheckpointRecord,
-    first_index: u64,
-) -> impl Iterator<Item = u64> {
+fn count_stripe_segments(checkpoint: &CheckpointRecord) -> u64 {
     let range = checkpoint.get_segment_range();
-    (first_index..range.end).chain(range.start..first_index).filter(|index| {
-        !schedule::is_segment_posted(&guard.settlement.get_view().records, checkpoint.index, *index)
-    })
+    (range.end - range.start).div_ceil(checkpoint.get_data_weight().div_ceil(STRIPE_BYTES))
 }
 
-/// Packs the segments of `checkpoint` at `indexes` into posts, until `deadline`.
+fn is_unposted(guard: &Guard, checkpoint: &CheckpointRecord, segment_index: u64) -> bool {
+    let records = &guard.settlement.get_view().records;
+    !schedule::is_segment_posted(records, checkpoint.index, segment_index)
+}
+
+/// Packs the segments of `checkpoint` at `indexes` into posts, until `deadline`. `log` proves them.
 fn send_posts(
     guard: &Guard,
-    checkpoint: &CheckpointRecord,
+    (checkpoint, log): (&CheckpointRecord, &merkle::Tree),
     indexes: impl Iterator<Item = u64>,
-    build_tag: impl Fn(PostedSegments) -> Tag,
+    build_post: impl Fn(PostedSegments) -> Post,
     deadline: BaseHeight,
     sender: &mpsc::Sender<DataPost>,
 ) -> anyhow::Result<()> {
-    let log = guard.settlement.data.load_log(checkpoint)?;
     let mut segments = indexes
         .map_while(|index| {
             Some((index, guard.settlement.data.get_segment(&checkpoint.into(), index)?.segment))
         })
         .peekable();
     while guard.base.get_tip_height() < deadline
-        && let Some(post) = schedule::pack_post(checkpoint.index, &log, &mut segments)
+        && let Some(post) = schedule::pack_post(checkpoint.index, log, &mut segments)
     {
-        sender.blocking_send((build_post(guard, &build_tag(post)), deadline))?;
+        sender.blocking_send((build_post(post), deadline))?;
     }
     Ok(())
 }
 
 /// The post has no deadline, because near one a bid follows the last block, which here holds mostly
 /// other posters' bids.
-fn build_post(guard: &Guard, tag: &Tag) -> Post {
+fn build_post(guard: &Guard, tag: &Tag, operator_fee_cap: Amount) -> Post {
     let parameters = &guard.genesis.parameters;
     match guard.kind {
-        // A void checkpoint takes what was fronted under it. Outbidding this cap for
-        // `max_availability_delay` blocks costs over 1,000 vaults at the default parameters.
+        // A void checkpoint takes what was fronted under it.
         NodeKind::Operator => Post::from_tag(Class::Exit, tag)
             .with_bidding(Bidding::Escalating)
-            .with_fee_cap(parameters.challenge_reward.to_bitcoin()),
+            .with_fee_cap(operator_fee_cap.to_bitcoin()),
         NodeKind::Watcher => {
             let liquidity = guard.broadcaster.get_status().liquidity.to_protocol();
             let fee_cap = compute_watcher_fee_cap(parameters, liquidity);
-            Post::from_tag(Class::Routine, tag).with_fee_cap(fee_cap.to_bitcoin())
+            Post::from_tag(Class::Routine, tag)
+                .with_bidding(Bidding::Escalating)
+                .with_fee_cap(fee_cap.to_bitcoin())
         }
     }
+}
+
+fn count_full_blocks(guard: &Guard, heights: Range<u32>) -> anyhow::Result<u32> {
+    let is_full = |height| {
+        let block = guard.base.get_block(BaseHeight(height))?;
+        Ok(u32::from(block.is_some_and(|it| it.block.txdata.len() as u64 > MAX_DISPUTE_SLOTS)))
+    };
+    heights.map(is_full).sum()
 }
 
 /// A post that a reorg drops is missing in the next round, and is posted again.
 async fn confirm_posts(
     guard: &Guard,
     mut posts: mpsc::Receiver<DataPost>,
-    mut quota: Quota,
+    quota: &mut Quota,
 ) -> anyhow::Result<()> {
     loop {
-        let mut confirmations = Vec::new();
+        let (mut confirmations, first_height) = (Vec::new(), guard.base.get_tip_height().next());
+        let min_fee = quota.min_fee.unwrap_or_default();
+        let min_fee = min_fee.min(guard.genesis.parameters.challenge_reward).to_bitcoin();
         while confirmations.len() < quota.slot_count
             && let Some((post, deadline)) = posts.recv().await
         {
-            let mut post = guard.broadcaster.post(post);
+            let mut post = guard.broadcaster.post(post.with_min_fee(min_fee));
             confirmations.push(async move {
                 tokio::select! {
                     result = post.wait_for_confirmation() => result.map(|found| found.position.height),
@@ -365,6 +333,13 @@ async fn confirm_posts(
             });
         }
         let heights = try_join_all(confirmations).await?;
+        if let Some(last_height) = heights.iter().max() {
+            let missed_block_count = count_full_blocks(guard, first_height.0..last_height.0)?;
+            quota.adjust_min_fee(
+                missed_block_count,
+                Amount(guard.broadcaster.get_status().fee_rate),
+            );
+        }
         if heights.len() < quota.slot_count {
             return Ok(());
         }
@@ -442,6 +417,19 @@ mod tests {
             liquidity.0 -= MAX_QUOTA as u64 * compute_watcher_fee_cap(&parameters, liquidity).0;
         }
         assert!(liquidity.0 >= parameters.max_vault_amount.0 * 4 / 3);
+    }
+
+    /// The attacker fills each block in which the first bid is below `max_fee`. The next bid doubles.
+    #[test]
+    fn attacker_that_outbids_first_bids_buys_few_blocks() {
+        let (max_fee, mut quota) = (Amount(100_000), Quota::from_fixed_count(MAX_QUOTA));
+        let mut bought_block_count = 0;
+        for _ in 0..200 {
+            let missed_block_count = u32::from(quota.min_fee < Some(max_fee));
+            quota.adjust_min_fee(missed_block_count, Amount(1));
+            bought_block_count += missed_block_count;
+        }
+        assert!(bought_block_count <= 20, "it buys {bought_block_count} blocks");
     }
 
     #[test]
