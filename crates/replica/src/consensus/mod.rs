@@ -37,6 +37,7 @@ mod pacemaker;
 mod participation;
 mod recovery;
 mod schedule;
+mod scheme;
 mod session;
 mod shards;
 #[cfg(test)]
@@ -48,7 +49,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use commonware_consensus::simplex;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::Supervisor;
 use parking_lot::Mutex;
@@ -65,6 +65,7 @@ pub use self::manifest::Manifest;
 use self::network::Network;
 pub use self::participation::Participation;
 use self::recovery::{JournalContents, list_dropped_operations};
+pub use self::scheme::Scheme;
 pub use self::shards::{Coding, Commitment, ShardSets};
 use self::storage::{Storage, describe_failure};
 use crate::chain::Chain;
@@ -72,8 +73,6 @@ use crate::runtime;
 use crate::sync::{Peers, collect_carryover};
 use crate::tasks::FailureSignal;
 use crate::{ConsensusConfig, Failure, View, run_blocking};
-
-type Scheme = simplex::scheme::ed25519::Scheme;
 
 /// An operator's dependencies.
 pub struct Operator {
