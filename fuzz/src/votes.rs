@@ -3,7 +3,6 @@
 use std::sync::LazyLock;
 
 use commonware_codec::Encode as _;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{
     Certificate, Finalization, Finalize, Notarization, Notarize, Nullification, Nullify, Proposal,
     Vote,
@@ -14,7 +13,7 @@ use commonware_cryptography::ed25519;
 use commonware_cryptography::sha256::Digest;
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::{CertifiedHeader, SecretKey, encode};
-use tovana_replica::fuzzing::{build_scheme, verify_certificate, verify_own_vote};
+use tovana_replica::fuzzing::{Scheme, build_scheme, verify_certificate, verify_own_vote};
 use tovana_signatures::verify_certificates;
 
 use crate::Target;

@@ -1,12 +1,12 @@
-//! Batch verification of Ed25519 signatures, with AVX-512 IFMA where the processor has it.
+//! Batch verification of Ed25519 signatures, with the faster library for the processor.
 //!
 //! ZIP 215 makes the verdicts equal to those of the single verification in the dispute guest.
 
 mod cache;
 
 use commonware_codec::DecodeExt;
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
+use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
+use commonware_cryptography_curve25519::signing::VerifyingKey;
 use commonware_parallel::Sequential;
 use tovana_protocol::{
     ACTION_NAMESPACE, Address, CertificateError, CertifiedHeader, Committee, NetworkId, Operation,
@@ -17,42 +17,65 @@ pub use self::cache::SignatureCache;
 /// A failed batch of this size is verified singly, which bounds what forgeries can cost.
 const MAX_UNSPLIT_BATCH: usize = 32;
 
+/// Whether `commonware_cryptography_curve25519` has vector code for this processor. Its portable
+/// code takes up to 2.4 times as long as the AVX2 code of `commonware_cryptography::ed25519`, which
+/// therefore verifies the batches on other processors (journal/processor-time.md).
+pub fn has_vector_backend() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
+        _ => true,
+    }
+}
+
 /// A signature over `varint(namespace.len()) || namespace || message`.
 pub struct SignedMessage<M> {
-    key: VerifyingKey,
-    signature: Signature,
+    key: [u8; 32],
+    signature: [u8; 64],
     message: M,
 }
 
 impl<M: AsRef<[u8]> + Sync> SignedMessage<M> {
     pub fn new(key: &[u8; 32], signature: &[u8; 64], message: M) -> Self {
-        Self {
-            key: VerifyingKey::decode(key.to_vec()).expect("any 32 bytes decode"),
-            signature: Signature::decode(signature.to_vec()).expect("any 64 bytes decode"),
-            message,
-        }
+        Self { key: *key, signature: *signature, message }
+    }
+
+    fn decode<K: BatchVerifier + DecodeExt<()>>(&self) -> Option<(K, K::Signature, &[u8])> {
+        let signature = K::Signature::decode(self.signature.to_vec()).ok()?;
+        Some((K::decode(self.key.to_vec()).ok()?, signature, self.message.as_ref()))
     }
 
     fn verify(&self, namespace: &[u8]) -> bool {
-        self.key.verify(namespace, self.message.as_ref(), &self.signature)
+        self.decode::<VerifyingKey>()
+            .is_some_and(|(key, signature, message)| key.verify(namespace, message, &signature))
     }
 
     pub fn verify_batch(namespace: &[u8], batch: &[Self]) -> bool {
-        if let [single] = batch {
-            return single.verify(namespace);
+        match batch {
+            [] => true,
+            [single] => single.verify(namespace),
+            _ if has_vector_backend() => Self::verify_batch_with::<VerifyingKey>(namespace, batch),
+            _ => Self::verify_batch_with::<ed25519::PublicKey>(namespace, batch),
         }
-        batch.is_empty()
-            || VerifyingKey::verify_batch(
+    }
+
+    fn verify_batch_with<K: BatchVerifier + DecodeExt<()> + Sync>(
+        namespace: &[u8],
+        batch: &[Self],
+    ) -> bool {
+        let decoded: Option<Vec<_>> = batch.iter().map(Self::decode::<K>).collect();
+        decoded.is_some_and(|decoded| {
+            K::verify_batch(
                 &mut rand::rng(),
-                batch,
-                |_, signed| BatchEntry {
+                &decoded,
+                |_, (public_key, signature, message)| BatchEntry {
                     namespace,
-                    message: signed.message.as_ref(),
-                    public_key: &signed.key,
-                    signature: &signed.signature,
+                    message,
+                    public_key,
+                    signature,
                 },
                 &Sequential,
             )
+        })
     }
 
     /// Returns the verdict on each signature.
@@ -133,6 +156,12 @@ mod tests {
                 2 => action.network_prefix = [0; 4],
                 // A key and a nonce point of small order, which ZIP 215 accepts.
                 3 => (action.sender.0, action.signature.0) = ([0; 32], [0; 64]),
+                // The same, with encodings of the identity that are not canonical.
+                4 => {
+                    action.sender.0 = [0xff; 32];
+                    (action.sender.0[0], action.signature.0) = (0xee, [0; 64]);
+                    action.signature.0[..32].copy_from_slice(&action.sender.0);
+                }
                 _ => {}
             }
             action
@@ -140,6 +169,20 @@ mod tests {
         let actions: Vec<_> = (0..600).map(build_action).collect();
         let expected: Vec<_> =
             actions.iter().map(|each| each.verify_signature(&network_id)).collect();
+        let to_signed = |action: &SignedAction| {
+            let digest = action.compute_signed_digest(&network_id);
+            SignedMessage::new(&action.sender.0, &action.signature.0, digest.0)
+        };
+        // One processor selects only one of the libraries.
+        for pair in actions.chunks(2) {
+            let batch: Vec<_> = pair.iter().map(to_signed).collect();
+            let is_valid = batch.iter().all(|signed| signed.verify(ACTION_NAMESPACE));
+            let verifiers = [
+                SignedMessage::verify_batch_with::<VerifyingKey>,
+                SignedMessage::verify_batch_with::<ed25519::PublicKey>,
+            ];
+            assert_eq!(verifiers.map(|verify| verify(ACTION_NAMESPACE, &batch)), [is_valid; 2]);
+        }
         let operations: Vec<Operation> = actions.into_iter().map(Into::into).collect();
         assert!(expected.contains(&false));
         assert_eq!(verify_actions(&network_id, operations.iter()), expected);

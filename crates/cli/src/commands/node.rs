@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
 use rustix::fs::{Access, access};
@@ -17,6 +18,9 @@ use crate::files::read_toml;
 use crate::node_key::unlock_keys;
 use crate::output::print_result;
 use crate::process::{self, wait_for_shutdown};
+
+const PURGE_DELAY_MS: std::ffi::c_long = 100;
+const FORCED_PURGE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -133,14 +137,23 @@ pub async fn run(
 }
 
 pub async fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<()> {
-    // Under load, the default of a second keeps over 100 MiB of freed states resident.
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    tokio::spawn(purge_free_memory());
     process::ignore_hangups()?;
     let mut process = ReplicaProcess::connect().await?;
     if let Some(name) = &arguments.misbehave {
         tovana_harness::misbehaviour::configure_replica(name, &mut process)?;
     }
     process.run(wait_for_shutdown()).await
+}
+
+/// With no purge delay, each batch of signatures takes page faults for its tables. With a delay
+/// alone, mimalloc keeps what a burst has freed (journal/allocator.md).
+async fn purge_free_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    loop {
+        tokio::time::sleep(FORCED_PURGE_INTERVAL).await;
+        tokio::task::spawn_blocking(|| mimalloc::collect(true)).await.ok();
+    }
 }
 
 impl Options {

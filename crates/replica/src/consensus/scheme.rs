@@ -17,7 +17,7 @@ use commonware_utils::N3f1;
 use commonware_utils::iter::NonEmpty;
 use commonware_utils::ordered::{Quorum as _, Set};
 use rand::CryptoRng;
-use tovana_signatures::SignedMessage;
+use tovana_signatures::{SignedMessage, has_vector_backend};
 
 #[derive(Clone, Debug)]
 pub struct Scheme(Generic<Namespace>);
@@ -106,10 +106,10 @@ impl certificate::Scheme for Scheme {
         strategy: &impl Strategy,
     ) -> Verification<Self> {
         let votes = Vec::from_iter(votes);
-        if self.are_all_valid(&subject, &votes) {
+        if has_vector_backend() && self.are_all_valid(&subject, &votes) {
             return Verification::new(votes, Vec::new());
         }
-        // The library names the signers of the invalid votes.
+        // The library keeps the keys decompressed, and names the signers of invalid votes.
         self.0.verify_attestations(rng, subject, votes, strategy)
     }
 
