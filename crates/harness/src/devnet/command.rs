@@ -65,19 +65,24 @@ impl DevnetConfig {
         command
     }
 
+    /// Whether the devnet is large, and has more members than the one machine that runs it has cores.
+    pub(super) fn is_short_of_cores(&self) -> bool {
+        self.hosts.is_none()
+            && self.list_members().len() > count_cores().max(MAX_UNPRIORITIZED_MEMBERS)
+    }
+
     /// Returns the executable, set up for the node's share of a machine that runs every node.
     fn configure_executable(&self, node: NodeId) -> Command {
         let mut command = self.build_limited_command(&self.executable);
         if self.hosts.is_some() || node == NodeId::Base {
             return command;
         }
-        let core_count = std::thread::available_parallelism().map_or(2, usize::from);
         let member_count = self.list_members().len();
         // Dozens of nodes with a thread per core each would spend their time switching.
-        let mut thread_count = (2 * core_count / member_count).clamp(2, MAX_NODE_THREADS);
+        let mut thread_count = (2 * count_cores() / member_count).clamp(2, MAX_NODE_THREADS);
         if matches!(node, NodeId::Watcher(_)) {
             thread_count = MAX_NODE_THREADS;
-        } else if member_count > core_count.max(MAX_UNPRIORITIZED_MEMBERS) {
+        } else if self.is_short_of_cores() {
             // In a real network, operators cannot take CPU time from a watcher or the base ledger.
             command = self.build_limited_command("nice");
             command.args(["-n", "10"]).arg(&self.executable);
@@ -87,4 +92,8 @@ impl DevnetConfig {
         }
         command
     }
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(2, usize::from)
 }

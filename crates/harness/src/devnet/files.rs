@@ -175,6 +175,10 @@ impl DevnetConfig {
         if let Some(count) = self.snapshot_interval_operations {
             text += &format!("snapshot_interval_operations = {count}\n");
         }
+        if self.is_short_of_cores() {
+            // A second thread finds no free core, and waking it costs a twentieth of a replica's time.
+            text += "consensus_threads = 1\n";
+        }
         let write = |file: &mut dyn std::io::Write| file.write_all(text.as_bytes());
         let path = directory.join("node.toml");
         write_output_file(&path, FileAccess::Public, match_prefix(header), write)

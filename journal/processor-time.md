@@ -1,0 +1,54 @@
+# The processor time of a replica
+
+## Problem
+
+Forty operators and their load should fit in 12 of 32 cores, with a p99 of 120 ms. They took 21 cores on an Intel Xeon with AVX-512, and all 30 on an AMD EPYC of family 25, which has none.
+
+A profile of `remittance` on the Xeon, at 34 blocks a second, gave these shares of the replicas' 15 cores.
+
+| Work | Share |
+|---|---|
+| The consensus engine, its sockets and waking its threads | 31% |
+| Copying, hashing and freeing the tree | 17% |
+| Verifying votes and certificates | 11% |
+| Verifying transfers | 9% |
+| Both executions | 9% |
+| HTTP | 6% |
+| Page faults, four fifths of them for the tables of a batch of signatures | 5% |
+
+Two block rates gave 7.9 ms for each block and replica. So the blocks cost more than the 3,000 transfers a second that they hold.
+
+## Two libraries verify signatures
+
+Transfers used `commonware-cryptography-curve25519`, which has AVX-512 code, and votes used the engine's AVX2 code. I moved the votes to the first, and the EPYC became slower.
+Without AVX-512 that library runs portable code, and had done so for every transfer.
+
+| Signatures in a batch, on the EPYC | AVX2, with the keys already decompressed | Portable |
+|---|---|---|
+| 4 | 24.0 µs each | 63.8 |
+| 26 | 18.2 | 43.5 |
+| 90 | 19.8 | 32.7 |
+| 1,024 | 13.7 | 24.5 |
+
+Those are the medians of three runs, which differed by under 2%. Votes and transfers now both use the faster library for the processor. Both libraries follow ZIP 215, and a test compares their verdicts with the guest's.
+
+## Settings
+
+These ran in turn on the idle EPYC, three times, over seconds 5 to 20 of `remittance --seed 61872`. The machine was saturated in every run, so a saving shows as more blocks and a lower median, and not as fewer cores.
+
+| Setting | Blocks a second | p50, ms | p99, ms | A replica's faults a second | Its MiB |
+|---|---|---|---|---|---|
+| Before | 22.1; 22.6; 22.2 | 117; 104; 112 | 598; 278; 800 | 2,700 | 331 |
+| Votes through the portable code | 19.3; 19.1; 21.1 | 124; 126; 118 | 469; 789; 624 | 5,800 | 326 |
+| That, with a purge delay of 100 ms and a forced purge every 250 ms | 19.9; 20.7; 25.7 | 119; 119; 95 | 504; 500; 401 | 1,100 | 374 |
+| The third row with huge pages | 14.9; 22.6; 25.6 | 156; 104; 83 | 2,418; 411; 582 | 120 | 505 |
+| The third row with one consensus thread | 22.1; 22.5; 25.9 | 115; 113; 96 | 590; 531; 469 | 1,050 | 369 |
+| All of these, and at least 45 ms between blocks | 18.5; 18.6; 18.7 | 96; 109; 97 | 1,095; 1,076; 984 | 140 | 477 |
+
+The replica now has that purge. A devnet with more members than cores gives each one consensus thread. Huge pages cost 130 MiB for no clear gain. With longer blocks the guards took the freed time, and the tail grew.
+
+## What did not help
+
+- **Another SHA-256 library for the channels' scripts**, which are a quarter of a new guard's time. A leaf took 156 ns against 154, a node 130 against 167, and a lock 331 against 387.
+- **A lower priority for the guard's verification of checkpoints** was not built, because whoever can load the replica could then slow the disputes.
+- **Taking the verdicts on signatures from the replica** would save a quarter of a guard's time. It was not built, because the guard must not depend on a process that any peer can reach.
