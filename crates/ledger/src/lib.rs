@@ -11,6 +11,7 @@
 
 extern crate alloc;
 
+mod cold_records;
 pub mod cost;
 mod era;
 mod error;
@@ -28,6 +29,7 @@ mod storage;
 #[cfg(feature = "testkit")]
 pub mod testkit;
 
+pub use cold_records::{is_cold_record, list_cold_read_keys, list_old_block_keys};
 pub use era::Rules;
 pub use error::LedgerError;
 pub use event::Event;

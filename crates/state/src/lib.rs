@@ -4,7 +4,7 @@
 //! digest, a subtree with one entry has that entry's leaf digest, and any other subtree is one
 //! SHA-256 compression of its two halves. So the root depends only on the set of entries.
 //!
-//! Two backends implement [`Store`]. `Tree` (feature `std`) holds everything in memory.
+//! Two backends implement [`Store`]. `Tree` (feature `std`) holds all entries, in memory or on disk.
 //! [`PartialTree`] starts from a root and opens nodes through an [`Oracle`], as the guest must.
 
 #![no_std]
@@ -29,7 +29,10 @@ pub use preimage::{Oracle, PreimageMap};
 pub use proof::{Proof, ProofError};
 pub use tovana_protocol::game::Preimage;
 #[cfg(feature = "std")]
-pub use tree::{Entry, MAX_VALUE_BYTES, Overlay, SnapshotError, Tree};
+pub use tree::{
+    ColdError, ColdPolicy, ColdStore, Entry, MAX_VALUE_BYTES, Overlay, SnapshotError, SnapshotForm,
+    Tree, catch_cold_error,
+};
 
 /// Keys are digests, so that the tree stays balanced.
 pub type Key = Digest;
@@ -37,6 +40,12 @@ pub type Key = Digest;
 pub trait ReadStore {
     /// Passes the value under `key` to `read`, which saves a copy.
     fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T>;
+
+    /// As [`Self::read`], but may return `None` for a value that the store's policy calls cold. So it
+    /// never reads the disk.
+    fn read_hot<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        self.read(key, read)
+    }
 
     /// A hint that `keys` are about to be used. It has no observable effect.
     fn prefetch(&self, _keys: &[Key]) {}

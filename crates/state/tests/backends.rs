@@ -60,12 +60,12 @@ proptest! {
         let tree = build_tree(&writes);
         let model: BTreeMap<_, _> = writes.iter().cloned().collect();
         let expected: Vec<_> =
-            model.iter().filter_map(|(key, value)| Some((key, value.clone()?))).collect();
+            model.iter().filter_map(|(key, value)| Some((*key, value.clone()?))).collect();
         prop_assert_eq!(&tree.iter().collect::<Vec<_>>(), &expected);
         prop_assert_eq!(tree.len(), expected.len() as u64);
 
-        let stale_entries = expected.iter().map(|(key, _)| Entry::new(**key, b"overwritten"));
-        let entries = expected.iter().rev().map(|(key, value)| Entry::new(**key, value));
+        let stale_entries = expected.iter().map(|(key, _)| Entry::new(*key, b"overwritten"));
+        let entries = expected.iter().rev().map(|(key, value)| Entry::new(*key, value));
         let rebuilt = Tree::from_entries(stale_entries.chain(entries).collect());
         prop_assert_eq!(rebuilt.compute_root(), tree.compute_root());
     }
@@ -170,7 +170,7 @@ fn parallel_merges_agree_with_a_bulk_build() {
         tree = overlay.into_tree();
         let expected = Tree::from_entries(model.values().cloned().collect());
         assert_eq!((tree.compute_root(), tree.len()), (expected.compute_root(), expected.len()));
-        let parent_entries = parent.iter().map(|(key, value)| Entry::new(*key, &value));
+        let parent_entries = parent.iter().map(|(key, value)| Entry::new(key, &value));
         assert_eq!(Tree::from_entries(parent_entries.collect()).compute_root(), parent_root);
     }
 }

@@ -71,7 +71,7 @@ fn longest_values_are_split_over_chunks() {
 fn version_1_is_read_from_files_only() {
     let tree = build_tree(100, &[]);
     let root = tree.compute_root();
-    let entries = &encode_chunk(tree.iter().map(|(key, _)| *key))[5..];
+    let entries = &encode_chunk(tree.iter().map(|(key, _)| key))[5..];
     let bytes = [b"TVST\x01", &root.0[..], &tree.len().to_le_bytes(), entries].concat();
     assert_eq!(Tree::read_snapshot(bytes.as_slice()).unwrap().compute_root(), root);
     let error = Tree::receive_snapshot(bytes.as_slice(), root).unwrap_err();

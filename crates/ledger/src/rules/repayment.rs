@@ -92,7 +92,8 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         member: &Member,
         index: VaultIndex,
     ) -> Result<VaultRecord, LedgerError> {
-        let record = (self.store.get_vault(index))
+        // The Redeems of one height may name 11,000,000 spent vaults.
+        let record = (VAULTS.get_hot(self.store, &index))
             .filter(|record| record.status == VaultStatus::Free)
             .ok_or(LedgerError::VaultNotFree(index))?;
         if !self.store.get_signers(&record.signer_set).contains(&member.address) {

@@ -109,3 +109,7 @@ impl Schedule {
         store.put(RecordKey::Schedule.to_key(), self);
     }
 }
+
+pub(crate) fn get_block_totals_key(height: BaseHeight) -> Key {
+    RecordKey::BlockTotals(height).to_key()
+}

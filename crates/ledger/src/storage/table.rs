@@ -23,9 +23,16 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     }
 
     pub fn get(&self, store: &impl ReadStore, key: &K) -> Option<V> {
-        store.read(&self.compute_key(key), |bytes| {
-            decode(bytes).expect("the state holds only records that the ledger encoded")
-        })
+        store.read(&self.compute_key(key), Self::decode_value)
+    }
+
+    /// May return `None` for a [cold record](crate::is_cold_record), and so never reads the disk.
+    pub fn get_hot(&self, store: &impl ReadStore, key: &K) -> Option<V> {
+        store.read_hot(&self.compute_key(key), Self::decode_value)
+    }
+
+    fn decode_value(bytes: &[u8]) -> V {
+        decode(bytes).expect("the state holds only records that the ledger encoded")
     }
 
     pub fn contains(&self, store: &impl ReadStore, key: &K) -> bool {

@@ -19,7 +19,7 @@ pub fn deepen_step(fixture: &Fixture, [before, after]: &[State; 2]) -> [State; 2
 }
 
 fn insert_neighbours(tree: &mut Tree, later: &Tree) {
-    let keys: BTreeSet<_> = tree.iter().chain(later.iter()).map(|(key, _)| *key).collect();
+    let keys: BTreeSet<_> = tree.iter().chain(later.iter()).map(|(key, _)| key).collect();
     for key in keys {
         // With two neighbours, the path is as long while the key itself is absent.
         for mask in [0x80, 0x40] {

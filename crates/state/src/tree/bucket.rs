@@ -7,22 +7,26 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::entry::{Entry, Value};
+use super::item::Item;
 use super::merge::Write;
+use super::prefix::Prefix;
+use super::shape::{Shape, encode_shape};
+use super::to_sort_key;
 use crate::Key;
-use crate::node::get_side;
 
 pub(super) const BUCKET_CAPACITY: usize = 16;
 /// The two reference counts of an `Arc`.
 pub(super) const ALLOCATION_HEADER_BYTES: usize = 2 * size_of::<usize>();
 
-/// `keys` ascend strictly, and each has the value at its index.
 #[derive(Clone, Default)]
 pub(super) struct Bucket {
+    /// The strictly ascending key of each value, and then the blocks of the [`Shape`], if the bucket
+    /// has stubs. Both change only with the set of resident keys, so one allocation holds them.
     pub keys: Arc<[Key]>,
     pub values: Arc<[Value]>,
 }
 
-/// Consecutive entries of a bucket.
+/// The resident entries of a bucket.
 #[derive(Clone, Copy)]
 pub(super) struct BucketSlice<'a> {
     pub keys: &'a [Key],
@@ -37,12 +41,40 @@ impl Bucket {
         }
     }
 
+    /// The stubs of `items` are folded for a node at `depth`.
+    pub fn from_items(items: &[Item], depth: usize) -> Self {
+        let residents = items.iter().filter_map(Item::get_resident);
+        let mut keys: Vec<_> = residents.clone().map(|entry| entry.key).collect();
+        if keys.len() < items.len() {
+            encode_shape(items, depth, &mut keys);
+        }
+        Self { keys: keys.into(), values: residents.map(|entry| entry.value.clone()).collect() }
+    }
+
+    /// Returns the number of resident entries.
     pub fn len(&self) -> usize {
-        self.keys.len()
+        self.values.len()
+    }
+
+    pub fn get_shape_blocks(&self) -> &[Key] {
+        &self.keys[self.len()..]
+    }
+
+    pub fn get_shape(&self) -> Option<Shape<'_>> {
+        Shape::parse(self.get_shape_blocks())
+    }
+
+    pub fn list_items(&self, prefix: Prefix) -> Vec<Item> {
+        let mut items: Vec<_> = self.as_slice().list_entries().map(Item::Resident).collect();
+        if let Some(shape) = self.get_shape() {
+            shape.append_stubs(prefix, &mut items);
+            items.sort_unstable_by_key(|item| to_sort_key(item.get_start()));
+        }
+        items
     }
 
     pub fn as_slice(&self) -> BucketSlice<'_> {
-        BucketSlice { keys: &self.keys, values: &self.values }
+        BucketSlice { keys: &self.keys[..self.len()], values: &self.values }
     }
 
     pub fn find_value(&self, key: &Key) -> Option<&Value> {
@@ -51,7 +83,7 @@ impl Bucket {
 
     /// A linear scan lets the processor fetch the cache lines concurrently.
     fn find_index(&self, key: &Key) -> Option<usize> {
-        self.keys.iter().position(|candidate| candidate == key)
+        self.as_slice().keys.iter().position(|candidate| candidate == key)
     }
 
     /// Applies the leading writes that only replace a value, and returns their number.
@@ -67,9 +99,7 @@ impl Bucket {
     /// Returns the entries after `writes`, whose keys ascend strictly. They may exceed the capacity.
     pub fn merge_entries(&self, writes: &[Write]) -> Vec<Entry> {
         let mut merged = Vec::with_capacity(self.len() + writes.len());
-        let entries = self.as_slice().iter();
-        let mut entries =
-            entries.map(|(key, value)| Entry { key: *key, value: value.clone() }).peekable();
+        let mut entries = self.as_slice().list_entries().peekable();
         for (key, value) in writes {
             while let Some(entry) = entries.next_if(|entry| entry.key < *key) {
                 merged.push(entry);
@@ -79,14 +109,6 @@ impl Bucket {
         }
         merged.extend(entries);
         merged
-    }
-
-    /// All keys of `right` are above those of `self`.
-    pub fn concatenate(&self, right: &Self) -> Self {
-        Self {
-            keys: self.keys.iter().chain(&*right.keys).copied().collect(),
-            values: self.values.iter().chain(&*right.values).cloned().collect(),
-        }
     }
 
     pub fn count_unshared_bytes(&self, other: Option<&Self>) -> usize {
@@ -105,10 +127,7 @@ impl<'a> BucketSlice<'a> {
         self.keys.iter().zip(self.values)
     }
 
-    /// Splits entries whose keys share their first `depth` bits by the next bit.
-    pub fn split_by_side(self, depth: usize) -> [Self; 2] {
-        let index = self.keys.partition_point(|key| get_side(key, depth) == 0);
-        let (keys, values) = (self.keys.split_at(index), self.values.split_at(index));
-        [Self { keys: keys.0, values: values.0 }, Self { keys: keys.1, values: values.1 }]
+    pub fn list_entries(self) -> impl Iterator<Item = Entry> {
+        self.iter().map(|(key, value)| Entry { key: *key, value: value.clone() })
     }
 }

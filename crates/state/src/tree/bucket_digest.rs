@@ -5,11 +5,10 @@
 use tovana_protocol::Digest;
 
 use super::bucket::{BUCKET_CAPACITY, BucketSlice};
-use super::to_sort_key;
-use crate::Key;
+use super::prefix::count_common_bits;
 use crate::node::{encode_branch, get_side};
 
-/// `entries` are a bucket at `top_depth`, or the part of one below a node at that depth.
+/// `entries` are a bucket without stubs at `top_depth`.
 pub(super) fn compute_bucket_digest(entries: BucketSlice, top_depth: usize) -> Digest {
     // A node's digest and its number of entries are kept at the index of its first entry.
     let (mut digests, mut lengths) = ([Digest::ZERO; BUCKET_CAPACITY], [1; BUCKET_CAPACITY]);
@@ -38,13 +37,4 @@ pub(super) fn compute_bucket_digest(entries: BucketSlice, top_depth: usize) -> D
         }
     }
     digests[0]
-}
-
-fn count_common_bits(left: &Key, right: &Key) -> usize {
-    let (left, right) = (to_sort_key(left), to_sort_key(right));
-    let count = match left.0 ^ right.0 {
-        0 => u128::BITS + (left.1 ^ right.1).leading_zeros(),
-        difference => difference.leading_zeros(),
-    };
-    count as usize
 }

@@ -1,11 +1,17 @@
 //! Applies sorted writes to a subtree. Each node is copied at most once, and only if it is shared.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::Add;
 
-use super::entry::Value;
-use super::hashing::NodeRef;
+use super::bucket::Bucket;
+use super::cold::ColdView;
+use super::entry::{Entry, Value};
+use super::item::Item;
 use super::prefetch::{prefetch_paths, prefetch_reference_count};
+use super::prefix::Prefix;
 use super::subtree::{Content, Subtree, concatenate_buckets, split_by_side};
+use super::to_sort_key;
 use crate::Key;
 
 /// The paths of this many writes fit in a core's cache together.
@@ -17,75 +23,147 @@ const MIN_PARALLEL_WRITES: usize = 512;
 pub(super) type Write = (Key, Option<Value>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Hashing {
+pub(super) enum Mode {
     /// Each job hashes its nodes while they are in the cache.
-    Eager,
+    EagerHashing,
     /// Leaves the nodes unhashed, because more writes will follow.
-    Lazy,
+    LazyHashing,
+    /// Each write has no value, and replaces a resident entry with a stub. No digest changes.
+    Eviction,
 }
 
-/// `writes` have strictly ascending keys. Returns the change in the number of entries.
-pub(super) fn merge_writes(
-    subtree: &mut Subtree,
-    writes: &[Write],
-    depth: usize,
-    hashing: Hashing,
-) -> i64 {
-    if writes.len() <= WRITES_PER_JOB {
-        // Copying a branch updates the reference count of the child that stays shared.
-        prefetch_paths(subtree, depth, writes.iter().map(|(key, _)| key), prefetch_reference_count);
-        let change = merge_serially(subtree, writes, depth);
-        if hashing == Hashing::Eager {
-            NodeRef::new(subtree, depth).compute_digest();
-        }
-        return change;
+/// A number of entries, or a change in it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Counts {
+    pub resident: i64,
+    pub cold: i64,
+}
+
+pub(super) struct Merge<'a> {
+    pub mode: Mode,
+    pub cold: &'a ColdView,
+}
+
+impl Add for Counts {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { resident: self.resident + other.resident, cold: self.cold + other.cold }
     }
-    merge_with(subtree, writes, depth, |[left, right], [left_writes, right_writes]| {
-        let mut merge_left = || merge_writes(left, left_writes, depth + 1, hashing);
-        let mut merge_right = || merge_writes(right, right_writes, depth + 1, hashing);
-        if writes.len() < MIN_PARALLEL_WRITES {
-            return merge_left() + merge_right();
-        }
-        let (left_change, right_change) = rayon::join(merge_left, merge_right);
-        left_change + right_change
-    })
 }
 
-pub(super) fn merge_serially(subtree: &mut Subtree, writes: &[Write], depth: usize) -> i64 {
-    merge_with(subtree, writes, depth, |[left, right], [left_writes, right_writes]| {
-        merge_serially(left, left_writes, depth + 1)
-            + merge_serially(right, right_writes, depth + 1)
-    })
-}
-
-fn merge_with(
-    subtree: &mut Subtree,
-    writes: &[Write],
-    depth: usize,
-    merge_children: impl FnOnce(&mut [Subtree; 2], [&[Write]; 2]) -> i64,
-) -> i64 {
-    if writes.is_empty() {
-        return 0;
+impl Counts {
+    pub fn from_items(items: &[Item]) -> Self {
+        let resident = items.iter().filter_map(Item::get_resident).count() as i64;
+        Self { resident, cold: items.iter().map(Item::count_entries).sum::<u64>() as i64 - resident }
     }
-    subtree.digest.take();
-    match &mut subtree.content {
-        Content::Branch(children) => {
-            let children = Arc::make_mut(children);
-            let change = merge_children(children, split_by_side(writes, depth, |(key, _)| key));
-            if let Some(bucket) = concatenate_buckets(children) {
-                subtree.content = bucket;
+}
+
+impl Merge<'_> {
+    /// `writes` have strictly ascending keys.
+    pub fn apply_writes(&self, subtree: &mut Subtree, writes: &[Write], depth: usize) -> Counts {
+        if writes.len() <= WRITES_PER_JOB {
+            let keys = writes.iter().map(|(key, _)| key);
+            // Copying a branch updates the reference count of the child that stays shared.
+            prefetch_paths(subtree, depth, keys.clone(), prefetch_reference_count);
+            self.cold.prefetch_stubs(keys.filter(|key| subtree.find_value(key, depth).is_none()));
+            let change = self.apply_serially(subtree, writes, depth);
+            if self.mode == Mode::EagerHashing {
+                subtree.compute_digest(depth);
             }
-            change
+            return change;
         }
-        Content::Bucket(bucket) => {
-            let applied_count = bucket.overwrite_values(writes);
-            if applied_count == writes.len() {
-                return 0;
+        self.apply_with(subtree, writes, depth, |[left, right], [left_writes, right_writes]| {
+            let mut merge_left = || self.apply_writes(left, left_writes, depth + 1);
+            let mut merge_right = || self.apply_writes(right, right_writes, depth + 1);
+            if writes.len() < MIN_PARALLEL_WRITES {
+                return merge_left() + merge_right();
             }
-            let merged = bucket.merge_entries(&writes[applied_count..]);
-            let change = merged.len() as i64 - bucket.len() as i64;
-            *subtree = Subtree::build(&merged, depth);
-            change
+            let (left_change, right_change) = rayon::join(merge_left, merge_right);
+            left_change + right_change
+        })
+    }
+
+    pub fn apply_serially(&self, subtree: &mut Subtree, writes: &[Write], depth: usize) -> Counts {
+        self.apply_with(subtree, writes, depth, |[left, right], [left_writes, right_writes]| {
+            self.apply_serially(left, left_writes, depth + 1)
+                + self.apply_serially(right, right_writes, depth + 1)
+        })
+    }
+
+    fn apply_with(
+        &self,
+        subtree: &mut Subtree,
+        writes: &[Write],
+        depth: usize,
+        merge_children: impl FnOnce(&mut [Subtree; 2], [&[Write]; 2]) -> Counts,
+    ) -> Counts {
+        let Some((first_key, _)) = writes.first() else { return Counts::default() };
+        if self.mode != Mode::Eviction {
+            subtree.digest.take();
         }
+        match &mut subtree.content {
+            Content::Branch(children) => {
+                let children = Arc::make_mut(children);
+                let change = merge_children(children, split_by_side(writes, depth, |(key, _)| key));
+                if let Some(bucket) = concatenate_buckets(children, first_key, depth) {
+                    subtree.content = bucket;
+                }
+                change
+            }
+            Content::Bucket(bucket) => {
+                let applied_count = bucket.overwrite_values(writes);
+                if applied_count == writes.len() {
+                    return Counts::default();
+                }
+                let prefix = Prefix::new(first_key, depth);
+                let (rebuilt, change) = self.rebuild_bucket(bucket, &writes[applied_count..], prefix);
+                subtree.content = rebuilt.content;
+                change
+            }
+        }
+    }
+
+    fn rebuild_bucket(&self, bucket: &Bucket, writes: &[Write], prefix: Prefix) -> (Subtree, Counts) {
+        if bucket.get_shape().is_none() && self.mode != Mode::Eviction {
+            let merged = bucket.merge_entries(writes);
+            let resident = merged.len() as i64 - bucket.len() as i64;
+            return (Subtree::build(&merged, prefix.depth), Counts { resident, cold: 0 });
+        }
+        let items = bucket.list_items(prefix);
+        let old = Counts::from_items(&items);
+        let merged = self.merge_items(items, writes);
+        let change = Counts::from_items(&merged) + Counts { resident: -old.resident, cold: -old.cold };
+        (Subtree::from_items(&merged, prefix), change)
+    }
+
+    fn merge_items(&self, mut remaining: Vec<Item>, writes: &[Write]) -> Vec<Item> {
+        let mut merged = Vec::with_capacity(2 * remaining.len() + writes.len());
+        // The next item is the last, so that an opened stub's entries can take its position.
+        remaining.reverse();
+        for (key, value) in writes {
+            let mut previous = None;
+            while let Some(item) = remaining.pop_if(|it| to_sort_key(it.get_start()) <= to_sort_key(key))
+            {
+                match item {
+                    Item::Resident(entry) if entry.key == *key => previous = Some(entry),
+                    Item::Stub(stub) if stub.prefix == Prefix::from_key(key) => {}
+                    Item::Stub(stub) if stub.prefix.contains(key) => {
+                        if value.is_none() && !self.cold.may_contain(key) {
+                            remaining.push(item);
+                            break;
+                        }
+                        remaining.extend(self.cold.open_stub(&stub).into_iter().rev().map(|it| it.1));
+                    }
+                    item => merged.push(item),
+                }
+            }
+            merged.extend(match self.mode {
+                Mode::Eviction => previous.as_ref().map(Item::from_cold_entry),
+                _ => value.clone().map(|value| Item::Resident(Entry { key: *key, value })),
+            });
+        }
+        merged.extend(remaining.into_iter().rev());
+        merged
     }
 }

@@ -1,17 +1,22 @@
-//! The native backend: the whole tree in memory, with structural sharing and lazy hashing.
+//! The native backend: a tree in memory, with structural sharing and lazy hashing. With a
+//! [`ColdStore`], the records that are rarely read move to disk.
 
 mod bucket;
 mod bucket_digest;
+mod cold;
 mod entry;
 mod hashing;
+mod item;
 mod merge;
 mod overlay;
 mod prefetch;
+mod prefix;
+mod shape;
 mod snapshot;
 mod subtree;
+mod walk;
 
 use alloc::sync::Arc;
-use alloc::vec;
 use alloc::vec::Vec;
 use core::{fmt, mem};
 
@@ -19,12 +24,15 @@ use rayon::prelude::*;
 use tovana_protocol::{Digest, Domain};
 
 use self::bucket::Bucket;
+use self::cold::ColdView;
+pub use self::cold::{ColdError, ColdPolicy, ColdStore, catch_cold_error};
 pub use self::entry::Entry;
 use self::entry::Value;
-use self::hashing::{NodeKind, NodeRef};
-use self::merge::{Hashing, Write};
+use self::merge::{Counts, Merge, Mode, Write};
+use self::prefix::Prefix;
+use self::walk::{Node, NodeKind};
 pub use self::overlay::Overlay;
-pub use self::snapshot::{MAX_VALUE_BYTES, SnapshotError};
+pub use self::snapshot::{MAX_VALUE_BYTES, SnapshotError, SnapshotForm};
 use self::subtree::{Content, Subtree};
 use crate::node::get_side;
 use crate::proof::Leaf;
@@ -35,7 +43,8 @@ use crate::{Key, MAX_INLINE_BYTES, PreimageMap, Proof, ReadStore, Store};
 #[derive(Clone)]
 pub struct Tree {
     root: Subtree,
-    entry_count: u64,
+    counts: Counts,
+    cold: ColdView,
 }
 
 impl Tree {
@@ -53,15 +62,21 @@ impl Tree {
     }
 
     fn from_sorted_entries(entries: &[Entry]) -> Self {
-        Self { root: Subtree::build(entries, 0), entry_count: entries.len() as u64 }
+        let counts = Counts { resident: entries.len() as i64, cold: 0 };
+        Self { root: Subtree::build(entries, 0), counts, cold: ColdView::default() }
     }
 
     pub fn len(&self) -> u64 {
-        self.entry_count
+        (self.counts.resident + self.counts.cold) as u64
+    }
+
+    /// Returns the number of entries that are in memory.
+    pub fn count_resident_entries(&self) -> u64 {
+        self.counts.resident as u64
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entry_count == 0
+        self.len() == 0
     }
 
     /// Returns the memory of the nodes that `other` does not share. Long values are not counted.
@@ -70,10 +85,25 @@ impl Tree {
     }
 
     /// Iterates in ascending order of key.
-    pub fn iter(&self) -> impl Iterator<Item = (&Key, Vec<u8>)> {
-        NodeRef::new(&self.root, 0)
-            .list_entries()
-            .map(|(key, value)| (key, value.read(<[u8]>::to_vec)))
+    pub fn iter(&self) -> impl Iterator<Item = (Key, Vec<u8>)> {
+        Prefix::partition_keys(self.len(), 1_024)
+            .flat_map(|prefix| self.list_entries(&prefix).unwrap_or_else(|error| error.raise()))
+            .map(|entry| (entry.key, entry.value.read(<[u8]>::to_vec)))
+    }
+
+    fn list_resident_entries(&self, prefix: &Prefix) -> Vec<Entry> {
+        let buckets = self.root.descend_to(prefix).0.list_buckets();
+        let entries = buckets.flat_map(|bucket| bucket.as_slice().list_entries());
+        entries.filter(|entry| prefix.contains(&entry.key)).collect()
+    }
+
+    fn list_entries(&self, prefix: &Prefix) -> Result<Vec<Entry>, ColdError> {
+        let mut entries = self.list_resident_entries(prefix);
+        // The sort is stable, so a resident entry hides the record with its key.
+        entries.extend(self.cold.list_entries(prefix)?);
+        entries.sort_by_key(|entry| to_sort_key(&entry.key));
+        entries.dedup_by_key(|entry| entry.key);
+        Ok(entries)
     }
 
     /// Hashes the nodes that changed. Every clone that shares a node shares its digest.
@@ -83,18 +113,18 @@ impl Tree {
 
     pub fn prove(&self, key: &Key) -> Proof {
         self.compute_root();
-        let (mut node, mut siblings) = (NodeRef::new(&self.root, 0), Vec::new());
+        let (mut node, mut siblings) = (Node::new(self, Prefix::ROOT), Vec::new());
         loop {
-            match node.get_kind() {
+            match node.open() {
                 NodeKind::Empty => return Proof { siblings, leaf: None },
-                NodeKind::Leaf(key, value) => {
-                    let leaf = Leaf { key: *key, value: value.read(<[u8]>::to_vec) };
+                NodeKind::Leaf(Entry { key, value }) => {
+                    let leaf = Leaf { key, value: value.read(<[u8]>::to_vec) };
                     return Proof { siblings, leaf: Some(leaf) };
                 }
                 NodeKind::Branch(children) => {
-                    let side = get_side(key, node.depth);
-                    siblings.push(children[1 - side].compute_digest());
-                    node = children[side];
+                    let sibling;
+                    [node, sibling] = order_children(children, key, node.prefix.depth);
+                    siblings.push(sibling.compute_digest());
                 }
             }
         }
@@ -104,14 +134,12 @@ impl Tree {
     /// path, the value, and each sibling, which a removal may move up.
     pub fn collect_preimages(&self, key: &Key, preimages: &mut PreimageMap) {
         self.compute_root();
-        let mut node = NodeRef::new(&self.root, 0);
-        let mut nodes = vec![node];
-        while let NodeKind::Branch(children) = node.get_kind() {
-            nodes.extend(children);
-            node = children[get_side(key, node.depth)];
-        }
-        for preimage in nodes.into_iter().filter_map(|node| node.compute_preimage()) {
-            preimages.insert(preimage);
+        let mut insert_node = |node: &Node| node.compute_preimage().map(|it| preimages.insert(it));
+        let mut node = Node::new(self, Prefix::ROOT);
+        insert_node(&node);
+        while let NodeKind::Branch(children) = node.open() {
+            children.iter().for_each(|child| _ = insert_node(child));
+            [node, _] = order_children(children, key, node.prefix.depth);
         }
         self.read(key, |value| {
             if value.len() > MAX_INLINE_BYTES {
@@ -120,31 +148,29 @@ impl Tree {
         });
     }
 
-    fn find_value(&self, key: &Key) -> Option<&Value> {
-        let (mut subtree, mut depth) = (&self.root, 0);
-        loop {
-            match &subtree.content {
-                Content::Branch(children) => subtree = &children[get_side(key, depth)],
-                Content::Bucket(bucket) => return bucket.find_value(key),
-            }
-            depth += 1;
-        }
-    }
-
     fn apply_write(&mut self, write: Write) {
-        let change = merge::merge_serially(&mut self.root, &[write], 0);
-        self.entry_count = self.entry_count.strict_add_signed(change);
+        let (merge, writes) = (Merge { mode: Mode::LazyHashing, cold: &self.cold }, [write]);
+        self.counts = self.counts + merge.apply_serially(&mut self.root, &writes, 0);
+        self.cold.record_removals(&writes);
     }
 
-    fn apply_writes(&mut self, mut writes: Vec<Write>, hashing: Hashing) {
+    fn apply_writes(&mut self, mut writes: Vec<Write>, mode: Mode) {
         writes.par_sort_unstable_by_key(|(key, _)| to_sort_key(key));
-        let change = merge::merge_writes(&mut self.root, &writes, 0, hashing);
-        self.entry_count = self.entry_count.strict_add_signed(change);
+        let merge = Merge { mode, cold: &self.cold };
+        self.counts = self.counts + merge.apply_writes(&mut self.root, &writes, 0);
+        if mode != Mode::Eviction {
+            self.cold.record_removals(&writes);
+        }
     }
 
     fn prefetch_paths<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
         prefetch::prefetch_paths(&self.root, 0, keys, |_| ());
     }
+}
+
+/// Returns the child of a branch at `depth` that is on the path of `key`, and then the other.
+fn order_children<T>([left, right]: [T; 2], key: &Key, depth: usize) -> [T; 2] {
+    if get_side(key, depth) == 0 { [left, right] } else { [right, left] }
 }
 
 /// Has the order of `key`, and compares without a call to `memcmp`.
@@ -159,7 +185,14 @@ impl ReadStore for Tree {
     }
 
     fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
-        self.find_value(key).map(|value| value.read(read))
+        match self.root.find_value(key, 0) {
+            Some(value) => Some(value.read(read)),
+            None => self.cold.read_value(key).map(|value| read(&value)),
+        }
+    }
+
+    fn read_hot<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        self.root.find_value(key, 0).map(|value| value.read(read))
     }
 }
 
@@ -196,7 +229,7 @@ impl fmt::Debug for Tree {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter
             .debug_struct("Tree")
-            .field("entry_count", &self.entry_count)
+            .field("entry_count", &self.len())
             .finish_non_exhaustive()
     }
 }

@@ -10,7 +10,7 @@ use foldhash::fast::RandomState;
 use rayon::prelude::*;
 
 use super::entry::Value;
-use super::merge::Hashing;
+use super::merge::Mode;
 use super::{Tree, to_sort_key};
 use crate::{Key, ReadStore, Store};
 
@@ -38,7 +38,7 @@ impl Overlay {
     /// misses then fall on all cores, and not on the thread that reads and writes them.
     pub fn load_values(&mut self, mut keys: Vec<Key>) {
         if self.writes.len() + keys.len() >= MAX_WRITE_COUNT {
-            self.merge_writes(Hashing::Lazy);
+            self.merge_writes(Mode::LazyHashing);
         }
         keys.retain(|key| !self.writes.contains_key(key));
         keys.par_sort_unstable_by_key(to_sort_key);
@@ -46,7 +46,7 @@ impl Overlay {
         let tree = &self.tree;
         let load_group = |keys: &[Key]| {
             tree.prefetch(keys);
-            let find_value = |key: &Key| Some((*key, Some(tree.find_value(key)?.clone())));
+            let find_value = |key: &Key| Some((*key, Some(tree.root.find_value(key, 0)?.clone())));
             keys.iter().filter_map(find_value).collect::<Vec<_>>()
         };
         let groups = keys.par_chunks(KEYS_PER_GROUP).with_min_len(MIN_GROUPS_PER_JOB);
@@ -55,20 +55,28 @@ impl Overlay {
         self.writes.extend(groups.into_iter().flatten());
     }
 
+    /// Starts to read the cold records among `keys`, so that the reads overlap.
+    pub fn prefetch_cold_records(&self, keys: &[Key]) {
+        if !self.tree.cold.is_empty() {
+            let groups = keys.par_chunks(KEYS_PER_GROUP).with_min_len(MIN_GROUPS_PER_JOB);
+            groups.for_each(|keys| keys.iter().for_each(|key| self.tree.cold.prefetch_value(key)));
+        }
+    }
+
     /// Returns the tree with all writes, and hashes most of what they changed.
     pub fn into_tree(mut self) -> Tree {
-        self.merge_writes(Hashing::Eager);
+        self.merge_writes(Mode::EagerHashing);
         self.tree
     }
 
-    fn merge_writes(&mut self, hashing: Hashing) {
-        self.tree.apply_writes(self.writes.drain().collect(), hashing);
+    fn merge_writes(&mut self, mode: Mode) {
+        self.tree.apply_writes(self.writes.drain().collect(), mode);
     }
 
     fn record_write(&mut self, key: Key, value: Option<Value>) {
         self.writes.insert(key, value);
         if self.writes.len() >= MAX_WRITE_COUNT {
-            self.merge_writes(Hashing::Lazy);
+            self.merge_writes(Mode::LazyHashing);
         }
     }
 }
@@ -82,6 +90,13 @@ impl ReadStore for Overlay {
         match self.writes.get(key) {
             Some(value) => value.as_ref().map(|value| value.read(read)),
             None => self.tree.read(key, read),
+        }
+    }
+
+    fn read_hot<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        match self.writes.get(key) {
+            Some(value) => value.as_ref().map(|value| value.read(read)),
+            None => self.tree.read_hot(key, read),
         }
     }
 }

@@ -41,7 +41,7 @@ pub(super) fn prefetch_paths<'a>(
         depth += 1;
     }
     for bucket in buckets {
-        black_box(bucket.keys.iter().fold(0, |checksum, key| checksum ^ key.0[0]));
+        black_box(bucket.as_slice().keys.iter().fold(0, |checksum, key| checksum ^ key.0[0]));
         prefetch_values(&bucket.values);
     }
 }

@@ -7,43 +7,78 @@ use std::io::{self, Read};
 use rayon::prelude::*;
 use tovana_protocol::Digest;
 
+use super::packed::{decode_subtree, verify_checksum};
 use super::{
-    BRANCH_TAG, CHUNK_TAG, MAGIC, MAX_CHUNK_BYTES, MAX_VALUE_BYTES, SnapshotError, VERSION,
+    BRANCH_TAG, CHUNK_TAG, DELTA_VERSION, MAGIC, MAX_CHUNK_BYTES, MAX_VALUE_BYTES, PACKED_TAG,
+    SnapshotError, VERSION,
 };
-use crate::node::{KEY_BITS, encode_branch, get_side};
-use crate::tree::hashing::NodeRef;
+use crate::node::{KEY_BITS, encode_branch};
+use crate::tree::cold::ColdView;
+use crate::tree::item::Item;
+use crate::tree::merge::Counts;
+use crate::tree::prefix::Prefix;
 use crate::tree::subtree::Subtree;
-use crate::{Entry, Tree};
+use crate::tree::to_sort_key;
+use crate::{ColdStore, Entry, Tree};
 
 /// Chunks are verified in parallel, in batches of about this size.
 const BATCH_BYTES: usize = 4 << 20;
 /// Ends a batch of chunks that are nearly empty.
 const MAX_BATCH_CHUNKS: usize = 256;
 
-struct Chunk {
-    depth: usize,
+pub(super) struct Chunk {
+    pub prefix: Prefix,
     expected: Digest,
+    is_packed: bool,
     bytes: Vec<u8>,
 }
 
+pub(super) enum StoredNode {
+    Branch([Digest; 2]),
+    Chunk(Chunk),
+}
+
+pub(super) struct VerifiedChunk {
+    pub subtree: Subtree,
+    pub counts: Counts,
+    /// The entries that are yet to be written to disk.
+    spilled: Vec<Entry>,
+}
+
 impl Tree {
-    /// Reads a file of this node, and checks it against the root in its own header.
+    /// Reads a portable snapshot into memory, and checks it against the root in its own header.
     pub fn read_snapshot(reader: impl Read) -> Result<Self, SnapshotError> {
         Self::default().read_related_snapshot(reader)
     }
 
-    /// As [`Self::read_snapshot`], and the result shares the subtrees that `self` has too.
+    /// Reads a snapshot of this node in any form. The result shares the subtrees that `self` has
+    /// too, and keeps its cold records in the store of `self`.
     pub fn read_related_snapshot(&self, mut reader: impl Read) -> Result<Self, SnapshotError> {
-        match read_header(&mut reader)? {
-            (VERSION, root) => read_nodes(reader, root, self),
-            (1, root) => read_version_1(reader, root),
-            (version, _) => Err(SnapshotError::UnsupportedVersion(version)),
+        let store = self.cold.get_store();
+        match (read_header(&mut reader)?, store) {
+            ((VERSION, root), _) => read_nodes(reader, root, self, ColdView::new(store)),
+            ((DELTA_VERSION, root), Some(store)) => {
+                let cold = read_view(&mut reader, store)?;
+                read_nodes(reader, root, self, cold)
+            }
+            ((1, root), _) => {
+                let mut tree = read_version_1(reader, root)?;
+                tree.cold = ColdView::new(store);
+                Ok(tree)
+            }
+            ((version, _), _) => Err(SnapshotError::UnsupportedVersion(version)),
         }
     }
 
-    /// Reads a snapshot from a source that is not trusted. Fails within a few megabytes of the
-    /// first byte that is not part of the tree with root `expected`.
-    pub fn receive_snapshot(
+    /// Reads a portable snapshot from a source that is not trusted, into memory. Fails within a few
+    /// megabytes of the first byte that is not part of the tree with root `expected`.
+    pub fn receive_snapshot(reader: impl Read, expected: Digest) -> Result<Self, SnapshotError> {
+        Self::default().receive_related_snapshot(reader, expected)
+    }
+
+    /// As [`Self::receive_snapshot`], with the result of [`Self::read_related_snapshot`].
+    pub fn receive_related_snapshot(
+        &self,
         mut reader: impl Read,
         expected: Digest,
     ) -> Result<Self, SnapshotError> {
@@ -52,11 +87,11 @@ impl Tree {
             return Err(SnapshotError::UnsupportedVersion(version));
         }
         check_digest(root, expected)?;
-        read_nodes(reader, root, &Self::default())
+        read_nodes(reader, root, self, ColdView::new(self.cold.get_store()))
     }
 }
 
-fn read_header(reader: &mut impl Read) -> Result<(u8, Digest), SnapshotError> {
+pub(super) fn read_header(reader: &mut impl Read) -> Result<(u8, Digest), SnapshotError> {
     let magic = read_array(reader)?;
     if magic != MAGIC {
         return Err(SnapshotError::UnknownFormat(magic));
@@ -65,75 +100,145 @@ fn read_header(reader: &mut impl Read) -> Result<(u8, Digest), SnapshotError> {
     Ok((version, Digest(read_array(reader)?)))
 }
 
-fn read_nodes(mut reader: impl Read, root: Digest, related: &Tree) -> Result<Tree, SnapshotError> {
-    // The depth and digest of the nodes to come, and the finished subtrees that lack a sibling.
-    let (mut unread, mut finished) = (vec![(0, root)], Vec::<(usize, Subtree)>::new());
-    let mut entry_count = 0;
+pub(super) fn read_view(reader: &mut impl Read, store: &ColdStore) -> Result<ColdView, SnapshotError> {
+    let reference = borsh::from_slice(verify_checksum(&read_unbounded(reader)?)?)?;
+    Ok(ColdView::open(store, reference)?)
+}
+
+/// `cold` is the view of a delta, or else a new one.
+fn read_nodes(
+    mut reader: impl Read,
+    root: Digest,
+    related: &Tree,
+    mut cold: ColdView,
+) -> Result<Tree, SnapshotError> {
+    // The position and digest of the nodes to come, and the finished subtrees that lack a sibling.
+    let (mut unread, mut finished) = (vec![(Prefix::ROOT, root)], Vec::<(Prefix, Subtree)>::new());
+    let (is_delta, mut counts, mut spill) = (!cold.is_empty(), Counts::default(), None);
     while !unread.is_empty() {
-        let chunks = read_batch(&mut reader, &mut unread)?;
-        let verified: Vec<_> = chunks.par_iter().map(|chunk| chunk.verify(related)).collect();
+        // The first batch stays in memory, so that a small snapshot creates no file.
+        if !is_delta && spill.is_none() && !finished.is_empty() {
+            spill = cold.begin_first_generation()?;
+        }
+        let store = cold.get_store().filter(|_| spill.is_some());
+        let chunks = read_batch(&mut reader, &mut unread, is_delta)?;
+        let verified: Vec<_> = chunks.par_iter().map(|it| it.verify(related, &cold, store)).collect();
         for (chunk, result) in chunks.iter().zip(verified) {
-            let (mut depth, (mut subtree, count)) = (chunk.depth, result?);
-            while let Some((_, left)) = finished.pop_if(|(left_depth, _)| *left_depth == depth) {
-                (depth, subtree) = (depth - 1, Subtree::join([left, subtree]));
+            let VerifiedChunk { mut subtree, counts: chunk_counts, spilled } = result?;
+            let mut prefix = chunk.prefix;
+            while let Some((left_prefix, left)) = finished.pop_if(|it| it.0.depth == prefix.depth) {
+                prefix = Prefix { depth: prefix.depth - 1, ..left_prefix };
+                subtree = Subtree::join([left, subtree], prefix);
             }
-            finished.push((depth, subtree));
-            entry_count += count;
+            finished.push((prefix, subtree));
+            counts = counts + chunk_counts;
+            if let Some(writer) = &mut spill {
+                spilled.iter().try_for_each(|entry| writer.append_entry(entry, 1))?;
+            }
         }
     }
+    if let Some(writer) = spill.filter(|_| counts.cold > 0) {
+        cold.finish_first_generation(writer)?;
+    }
     let (_, subtree) = finished.pop().expect("the last chunk completes the root");
-    let tree = Tree { root: subtree, entry_count };
+    let tree = Tree { root: subtree, counts, cold };
     check_digest(tree.compute_root(), root).map(|()| tree)
 }
 
 /// Verifies branches at once, and returns the chunks between them.
 fn read_batch(
     reader: &mut impl Read,
-    unread: &mut Vec<(usize, Digest)>,
+    unread: &mut Vec<(Prefix, Digest)>,
+    is_delta: bool,
 ) -> Result<Vec<Chunk>, SnapshotError> {
     let (mut chunks, mut byte_count) = (Vec::new(), 0);
     while byte_count < BATCH_BYTES
         && chunks.len() < MAX_BATCH_CHUNKS
-        && let Some((depth, expected)) = unread.pop()
+        && let Some(node) = read_node(reader, unread, is_delta)?
     {
-        match read_array(reader)? {
-            [BRANCH_TAG] if depth < KEY_BITS => {
-                let [left, right] = [read_array(reader)?, read_array(reader)?].map(Digest);
-                check_digest(encode_branch(&[left, right]).compress(), expected)?;
-                unread.extend([(depth + 1, right), (depth + 1, left)]);
-            }
-            [CHUNK_TAG] => {
-                let mut bytes = Vec::new();
-                read_bytes(reader, &mut bytes, MAX_CHUNK_BYTES, SnapshotError::ChunkTooLong)?;
-                byte_count += bytes.len();
-                chunks.push(Chunk { depth, expected, bytes });
-            }
-            [tag] => return Err(SnapshotError::InvalidNode { tag, depth }),
+        if let StoredNode::Chunk(chunk) = node {
+            byte_count += chunk.bytes.len();
+            chunks.push(chunk);
         }
     }
     Ok(chunks)
 }
 
+/// Reads the last node of `unread`, and replaces a branch there with its children.
+pub(super) fn read_node(
+    reader: &mut impl Read,
+    unread: &mut Vec<(Prefix, Digest)>,
+    is_delta: bool,
+) -> Result<Option<StoredNode>, SnapshotError> {
+    let Some((prefix, expected)) = unread.pop() else { return Ok(None) };
+    let ([tag], mut bytes) = (read_array(reader)?, Vec::new());
+    match tag {
+        BRANCH_TAG if prefix.depth < KEY_BITS => {
+            let digests = [read_array(reader)?, read_array(reader)?].map(Digest);
+            check_digest(encode_branch(&digests).compress(), expected)?;
+            unread.extend(prefix.get_children().into_iter().zip(digests).rev());
+            return Ok(Some(StoredNode::Branch(digests)));
+        }
+        CHUNK_TAG => read_bytes(reader, &mut bytes, MAX_CHUNK_BYTES, SnapshotError::ChunkTooLong)?,
+        PACKED_TAG if is_delta => bytes = read_unbounded(reader)?,
+        _ => return Err(SnapshotError::InvalidNode { tag, depth: prefix.depth }),
+    }
+    Ok(Some(StoredNode::Chunk(Chunk { prefix, expected, is_packed: tag == PACKED_TAG, bytes })))
+}
+
 impl Chunk {
-    /// Returns the subtree and its number of entries.
-    fn verify(&self, related: &Tree) -> Result<(Subtree, u64), SnapshotError> {
-        let entries = read_entries(&mut self.bytes.as_slice(), |rest, _| !rest.is_empty())?;
-        let mut counterpart = Some(&related.root);
-        if let Some((first, last)) = entries.first().zip(entries.last()) {
-            for depth in 0..self.depth {
-                let side = get_side(&first.key, depth);
-                if side != get_side(&last.key, depth) {
-                    return Err(SnapshotError::UnorderedKey(last.key));
-                }
-                counterpart = counterpart.and_then(|subtree| subtree.get_child(side));
-            }
+    /// The entries that are cold for `spill_store` become stubs.
+    pub fn verify(
+        &self,
+        related: &Tree,
+        cold: &ColdView,
+        spill_store: Option<&ColdStore>,
+    ) -> Result<VerifiedChunk, SnapshotError> {
+        let mut chunk = match self.is_packed {
+            true => self.decode_packed()?,
+            false => self.decode_entries(cold, spill_store)?,
+        };
+        check_digest(chunk.subtree.compute_digest(self.prefix.depth), self.expected)?;
+        let (counterpart, depth) = related.root.descend_to(&self.prefix);
+        if depth == self.prefix.depth {
+            chunk.subtree.share_nodes(counterpart, chunk.counts.cold + related.counts.cold > 0);
         }
-        let mut subtree = Subtree::build(&entries, self.depth);
-        check_digest(NodeRef::new(&subtree, self.depth).compute_digest(), self.expected)?;
-        if let Some(counterpart) = counterpart {
-            subtree.share_nodes(counterpart);
+        Ok(chunk)
+    }
+
+    fn decode_packed(&self) -> Result<VerifiedChunk, SnapshotError> {
+        let mut counts = Counts::default();
+        let subtree = decode_subtree(&mut verify_checksum(&self.bytes)?, &mut counts);
+        let error = SnapshotError::InvalidNode { tag: PACKED_TAG, depth: self.prefix.depth };
+        Ok(VerifiedChunk { subtree: subtree.ok_or(error)?, counts, spilled: Vec::new() })
+    }
+
+    fn decode_entries(
+        &self,
+        cold: &ColdView,
+        spill_store: Option<&ColdStore>,
+    ) -> Result<VerifiedChunk, SnapshotError> {
+        let mut entries = read_entries(&mut self.bytes.as_slice(), |rest, _| !rest.is_empty())?;
+        let mut ends = entries.first().into_iter().chain(entries.last());
+        if let Some(outside) = ends.find(|entry| !self.prefix.contains(&entry.key)) {
+            return Err(SnapshotError::UnorderedKey(outside.key));
         }
-        Ok((subtree, entries.len() as u64))
+        let is_cold =
+            |entry: &mut Entry| spill_store.is_some_and(|it| entry.value.read(|v| it.is_cold(v)));
+        let spilled: Vec<_> = entries.extract_if(.., is_cold).collect();
+        let stored = cold.list_entries(&self.prefix)?;
+        if spilled.is_empty() && stored.is_empty() {
+            let counts = Counts { resident: entries.len() as i64, cold: 0 };
+            let subtree = Subtree::build(&entries, self.prefix.depth);
+            return Ok(VerifiedChunk { subtree, counts, spilled });
+        }
+        let mut items: Vec<_> = entries.into_iter().map(Item::Resident).collect();
+        items.extend(spilled.iter().chain(&stored).map(Item::from_cold_entry));
+        // The sort is stable, so a resident entry hides the record with its key.
+        items.sort_by_key(|item| to_sort_key(item.get_start()));
+        items.dedup_by_key(|item| *item.get_start());
+        let subtree = Subtree::from_items(&items, self.prefix);
+        Ok(VerifiedChunk { subtree, counts: Counts::from_items(&items), spilled })
     }
 }
 
@@ -174,6 +279,14 @@ fn read_bytes(
     }
     bytes.resize(length, 0);
     Ok(reader.read_exact(bytes)?)
+}
+
+/// Reads a length and that many bytes of a local file. Allocates no more than the file has.
+fn read_unbounded(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+    let length = u32::from_le_bytes(read_array(reader)?);
+    let mut bytes = Vec::with_capacity(MAX_CHUNK_BYTES.min(length as usize));
+    reader.take(length.into()).read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 fn read_array<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {
