@@ -215,6 +215,7 @@ impl Guard {
         tokio::select! {
             error = self.base.wait_for_failure() => anyhow!("{error}"),
             error = self.database.wait_for_failure() => anyhow!("node store: {error}"),
+            error = self.settlement.wait_for_failure() => anyhow!("{error}"),
         }
     }
 

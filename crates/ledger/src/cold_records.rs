@@ -6,7 +6,7 @@
 use alloc::vec::Vec;
 
 use borsh::BorshDeserialize;
-use tovana_protocol::{BaseHeight, Operation, PaymentIdentity, Action};
+use tovana_protocol::{Action, BaseHeight, Operation, PaymentIdentity};
 use tovana_state::{Key, ReadStore};
 
 use crate::schedule::get_block_totals_key;
@@ -45,7 +45,8 @@ fn parse<T: BorshDeserialize>(value: &[u8]) -> Option<T> {
 pub fn list_old_block_keys(store: &impl ReadStore) -> Vec<Key> {
     let end = store.get_imported_height().0.saturating_sub(RECENT_HEIGHT_COUNT);
     let heights = (0..end).rev().map(BaseHeight);
-    let keys = heights.flat_map(|it| [ROSTERS_BY_HEIGHT.compute_key(&it), get_block_totals_key(it)]);
+    let keys =
+        heights.flat_map(|it| [ROSTERS_BY_HEIGHT.compute_key(&it), get_block_totals_key(it)]);
     let mut gap_key_count = 0;
     let check_key = |key| {
         let is_resident = store.read_hot(&key, |_| ()).is_some();
@@ -70,7 +71,8 @@ pub fn list_cold_read_keys<'a>(operations: impl IntoIterator<Item = &'a Operatio
                 PaymentIdentity::Locked { lock, .. } => Some(lock),
                 _ => None,
             };
-            let names = payment.identity.get_chain_link().map(|(key, _)| key).into_iter().chain(lock);
+            let names =
+                payment.identity.get_chain_link().map(|(key, _)| key).into_iter().chain(lock);
             keys.extend(names.map(|name| PAYMENT_KEYS.compute_key(&(signed.sender, name))));
         }
     }

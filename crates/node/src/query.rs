@@ -2,6 +2,7 @@
 
 use axum::Router;
 use axum::extract::State;
+use axum::middleware::from_fn;
 use axum::routing::get;
 use tovana_api::server::{ApiResult, Json, Path};
 use tovana_api::{self as api, ApiError, ErrorCode, route};
@@ -13,7 +14,7 @@ use tovana_ledger::{
 };
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, EraStart, Vault, VaultIndex};
-use tovana_replica::{LedgerSource, build_ledger_router};
+use tovana_replica::{LedgerSource, build_ledger_router, catch_cold_errors};
 use tovana_state::Tree;
 
 use crate::{Context, Service};
@@ -84,6 +85,7 @@ pub(crate) fn build_routes(source: LedgerSource) -> Router {
             route::LIST_CLAIMS.path,
             get(async |State(source)| scan_ledger(&source, list_claims).await),
         )
+        .route_layer(from_fn(catch_cold_errors))
         .with_state(source)
 }
 

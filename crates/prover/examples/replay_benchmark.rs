@@ -18,7 +18,7 @@ use tovana_protocol::{
     Action, Address, Amount, BaseHeight, ERA_1_PROGRAM_ROOT, Era, MAX_SEGMENT_OPERATIONS,
     Operation, Segment, SignedAction, encode,
 };
-use tovana_prover::{History, Prover, State};
+use tovana_prover::{ColdStores, History, Prover, State};
 use tovana_state::{Store, Tree};
 use tovana_storage::FileSystem;
 
@@ -81,7 +81,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let open_history = || {
         let (disk, state) = (Arc::new(FileSystem::new(directory.path())), genesis_state.clone());
         let load_genesis = Box::new(move || Ok(state.clone()));
-        History::open(disk, archive.clone(), load_genesis).map(Arc::new)
+        History::open(disk, archive.clone(), load_genesis, ColdStores::default()).map(Arc::new)
     };
     let history = open_history()?;
 

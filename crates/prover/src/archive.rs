@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rayon::prelude::*;
-use tovana_ledger::list_transfer_keys;
+use tovana_ledger::{list_cold_read_keys, list_transfer_keys};
 use tovana_protocol::base::{FinalizedBlock, Transaction, TransactionPosition, Txid};
 use tovana_protocol::{
     BaseHeight, Digest, MAX_SEGMENT_OPERATIONS, NetworkId, Operation, Segment, merkle,
@@ -54,6 +54,8 @@ pub(crate) struct ArchiveSource<'a> {
     pub remaining_step_count: u64,
     /// The accounts of the segments that were read last, for the caller to take.
     pub upcoming_keys: Vec<Key>,
+    /// The same for the cold records that they may read.
+    pub upcoming_cold_keys: Vec<Key>,
 }
 
 struct LoadedSegment {
@@ -65,8 +67,15 @@ struct LoadedSegment {
 
 impl<'a> ArchiveSource<'a> {
     pub fn new(archive: &'a dyn Archive, network_id: NetworkId) -> Self {
-        let (segments, upcoming_keys) = Default::default();
-        Self { archive, network_id, segments, remaining_step_count: 0, upcoming_keys }
+        let (segments, upcoming_keys, upcoming_cold_keys) = Default::default();
+        Self {
+            archive,
+            network_id,
+            segments,
+            remaining_step_count: 0,
+            upcoming_keys,
+            upcoming_cold_keys,
+        }
     }
 
     fn load_segment(&mut self, log: &LogId, index: u64) -> Result<&LoadedSegment, HistoryError> {
@@ -80,9 +89,13 @@ impl<'a> ArchiveSource<'a> {
             // The error of a later segment shows again if a step needs that segment.
             let first = results.next().transpose()?;
             self.upcoming_keys.clear();
-            for (loaded, keys) in first.into_iter().chain(results.map_while(Result::ok)) {
+            self.upcoming_cold_keys.clear();
+            for (loaded, [keys, cold_keys]) in
+                first.into_iter().chain(results.map_while(Result::ok))
+            {
                 self.segments.push_back(loaded);
                 self.upcoming_keys.extend(keys);
+                self.upcoming_cold_keys.extend(cold_keys);
             }
         }
         Ok(&self.segments[0])
@@ -92,7 +105,7 @@ impl<'a> ArchiveSource<'a> {
         &self,
         log: &LogId,
         index: u64,
-    ) -> Result<(LoadedSegment, Vec<Key>), HistoryError> {
+    ) -> Result<(LoadedSegment, [Vec<Key>; 2]), HistoryError> {
         let ArchivedSegment { segment, signature_verdicts } =
             self.archive.get_segment(log, index)?;
         let encoded = segment.get_operations().iter();
@@ -111,7 +124,8 @@ impl<'a> ArchiveSource<'a> {
             true => operations.iter().enumerate().map(verify).collect(),
             false => operations.par_iter().enumerate().map(verify).collect(),
         };
-        let keys = list_transfer_keys(operations.iter().flatten());
+        let decoded = operations.iter().flatten();
+        let keys = [list_transfer_keys(decoded.clone()), list_cold_read_keys(decoded)];
         Ok((LoadedSegment { position: (*log, index), segment, is_signed }, keys))
     }
 }

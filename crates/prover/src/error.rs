@@ -1,9 +1,11 @@
 //! Why settlement cannot run or replay on this node.
 
 use std::error::Error;
+use std::sync::Arc;
 
 use tovana_protocol::{BaseHeight, Digest};
 use tovana_settlement::BlockError;
+use tovana_state::ColdError;
 use tovana_storage::disk::FileError;
 
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +20,10 @@ pub enum HistoryError {
     Block(#[from] BlockError),
     #[error("{0}; check that the volume is writable and not full")]
     File(#[from] FileError),
+    #[error(transparent)]
+    ColdRead(#[from] ColdError),
+    #[error("cannot write cold records: {0}; check that the volume is writable and not full")]
+    ColdWrite(Arc<std::io::Error>),
     #[error("cannot load the genesis state: {0}")]
     Genesis(#[from] std::io::Error),
     #[error("cannot read the archive: {0}")]
@@ -25,6 +31,10 @@ pub enum HistoryError {
 }
 
 impl HistoryError {
+    pub fn from_cold_write(error: std::io::Error) -> Self {
+        Self::ColdWrite(Arc::new(error))
+    }
+
     pub fn from_archive(error: impl Into<Box<dyn Error + Send + Sync>>) -> Self {
         Self::Archive(error.into())
     }

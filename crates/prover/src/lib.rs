@@ -8,6 +8,7 @@
 
 mod answers;
 mod archive;
+mod cold_stores;
 mod error;
 mod history;
 mod preimages;
@@ -20,6 +21,7 @@ mod state_cache;
 mod thread_pool;
 
 pub use archive::{Archive, ArchivedSegment, BlockOutline};
+pub use cold_stores::ColdStores;
 pub use error::HistoryError;
 pub use history::{GenesisLoader, History};
 pub use preimages::collect_step_preimages;

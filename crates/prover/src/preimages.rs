@@ -10,7 +10,7 @@ use tovana_ledger::Queries;
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{Digest, Domain, Segment, encode, merkle};
 use tovana_settlement::{BlockRecord, LogId, SegmentOutline, Settlement, Source};
-use tovana_state::{Key, PreimageMap, ReadStore, Store, Tree};
+use tovana_state::{Key, PreimageMap, ReadStore, Store, Tree, catch_cold_error};
 
 use crate::archive::ArchiveSource;
 use crate::{Archive, HistoryError, State};
@@ -20,6 +20,15 @@ use crate::{Archive, HistoryError, State};
 /// If the height is finished and `starts_height` is set, the step is the next height's first. What
 /// it opens does not depend on a valid block's content. `verdict_key` is looked up before it.
 pub fn collect_step_preimages(
+    archive: &dyn Archive,
+    state: &State,
+    starts_height: bool,
+    verdict_key: &Digest,
+) -> Result<PreimageMap, HistoryError> {
+    catch_cold_error(|| record_step(archive, state, starts_height, verdict_key))?
+}
+
+fn record_step(
     archive: &dyn Archive,
     state: &State,
     starts_height: bool,

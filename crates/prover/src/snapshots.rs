@@ -1,7 +1,7 @@
 //! The directory of snapshots, each named `HEIGHT-STEPS.KIND`.
 //!
 //! Reading a snapshot verifies it against its state digest. Every one can be recomputed, so an
-//! unreadable one is skipped.
+//! unreadable one is skipped. A snapshot of the head is a delta, which needs the [`ColdStores`].
 
 use std::collections::BTreeMap;
 use std::io::{self, BufReader};
@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tovana_protocol::BaseHeight;
-use tovana_state::Tree;
+use tovana_state::{SnapshotForm, Tree};
 use tovana_storage::disk::{self, Disk, FileError};
 
 use crate::thread_pool::run_on_pool;
-use crate::{Position, State};
+use crate::{ColdStores, Position, State};
 
 const DIRECTORY: &str = "snapshots";
 /// The newest snapshots are all kept.
@@ -39,6 +39,8 @@ pub(crate) type SnapshotId = (Position, Kind);
 
 pub(crate) struct Snapshots {
     disk: Arc<dyn Disk>,
+    /// Empty, and attached to the store of settlement's records.
+    related_records: Tree,
     /// With the order in which this process saved them.
     files: Mutex<BTreeMap<SnapshotId, u64>>,
     /// Its lock admits one writer.
@@ -59,7 +61,7 @@ impl Kind {
 }
 
 impl Snapshots {
-    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, FileError> {
+    pub fn open(disk: Arc<dyn Disk>, cold_stores: &ColdStores) -> Result<Self, FileError> {
         let mut files = BTreeMap::new();
         for name in disk::list_directory(&*disk, DIRECTORY.as_ref())? {
             match parse_name(&name) {
@@ -68,17 +70,18 @@ impl Snapshots {
                 None => _ = disk.remove_file(&Path::new(DIRECTORY).join(name)),
             }
         }
-        Ok(Self { disk, files: Mutex::new(files), save_count: Mutex::new(0) })
+        let [_, related_records] = cold_stores.create_trees();
+        Ok(Self { disk, related_records, files: Mutex::new(files), save_count: Mutex::new(0) })
     }
 
     pub fn save(&self, state: &State, kind: Kind) -> Result<(), FileError> {
         let (id, mut save_count) = ((state.get_position(), kind), self.save_count.lock());
         disk::create_directory(&*self.disk, DIRECTORY.as_ref())?;
-        disk::replace_file(&*self.disk, &build_path(id), |file| state.write_snapshot(file))?;
+        self.write_file(id, state)?;
         *save_count += 1;
         self.files.lock().insert(id, *save_count);
         match kind {
-            Kind::Recent => self.thin_recent_snapshots(),
+            Kind::Recent => self.thin_recent_snapshots(state),
             Kind::Archived => Ok(()),
             Kind::Verdict => self.retain_last_saved(kind, 1),
             Kind::Disputed => self.retain_last_saved(kind, MAX_DISPUTED_COUNT),
@@ -104,7 +107,9 @@ impl Snapshots {
         let path = build_path(id);
         let read = || {
             let file = BufReader::with_capacity(READ_BUFFER_BYTES, self.disk.open_file(&path)?);
-            let state = run_on_pool(|| State::read_snapshot(file, related_ledger))?;
+            let state = run_on_pool(|| {
+                State::read_snapshot(file, [related_ledger, &self.related_records])
+            })?;
             // The state digest does not cover the step count.
             match state.get_position() {
                 position if position == id.0 => Ok(state),
@@ -113,6 +118,13 @@ impl Snapshots {
         };
         let describe = |error| FileError::new("read", &*self.disk, &path, &error);
         read().map_err(|error| tracing::warn!("skipping a snapshot: {}", describe(error))).ok()
+    }
+
+    /// An archived snapshot is rarely loaded, and its stubs would be three quarters of its size.
+    fn write_file(&self, id: SnapshotId, state: &State) -> Result<(), FileError> {
+        let form =
+            if id.1 == Kind::Archived { SnapshotForm::CompactDelta } else { SnapshotForm::Delta };
+        disk::replace_file(&*self.disk, &build_path(id), |file| state.write_snapshot(form, file))
     }
 
     fn remove(&self, id: SnapshotId) -> Result<(), FileError> {
@@ -131,12 +143,19 @@ impl Snapshots {
         ids.into_iter().rev().skip(count).try_for_each(|id| self.remove(id))
     }
 
-    fn thin_recent_snapshots(&self) -> Result<(), FileError> {
+    fn thin_recent_snapshots(&self, head: &State) -> Result<(), FileError> {
         let recent = self.list_kind(Kind::Recent);
         if recent.len() >= RECENT_COUNT + THINNING_FACTOR
             && let [removed @ .., kept] = &recent[..THINNING_FACTOR]
         {
             let (path, archived) = (build_path(*kept), (kept.0, Kind::Archived));
+            if head.settlement.ledger.has_cold_records()
+                && let Some(state) = self.load(*kept, &head.settlement.ledger)
+            {
+                self.write_file(archived, &state)?;
+                self.files.lock().insert(archived, 0);
+                return recent[..THINNING_FACTOR].iter().try_for_each(|id| self.remove(*id));
+            }
             let result = self.disk.rename_file(&path, &build_path(archived));
             // Also after an error, so that a deleted file cannot stop thinning for good.
             self.files.lock().remove(kept);

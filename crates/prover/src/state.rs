@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use tovana_ledger::Queries;
 use tovana_protocol::{BaseHeight, Digest, FormatVersion, Genesis};
 use tovana_settlement::{Cursor, Settlement, StateHeader};
-use tovana_state::{Overlay, Tree};
+use tovana_state::{Overlay, SnapshotForm, Tree, catch_cold_error};
 
 use crate::archive::ArchiveSource;
 use crate::thread_pool::run_on_pool;
@@ -66,6 +66,22 @@ impl State {
         Position::new(&self.settlement.cursor, self.step_count)
     }
 
+    pub(crate) fn get_trees(&self) -> [&Tree; 2] {
+        [&self.settlement.ledger, &self.settlement.records]
+    }
+
+    pub(crate) fn get_trees_mut(&mut self) -> [&mut Tree; 2] {
+        [&mut self.settlement.ledger, &mut self.settlement.records]
+    }
+
+    /// Applies `update`, which must not change a root, to both trees. Returns the first error.
+    pub(crate) fn update_trees(
+        &mut self,
+        update: fn(&mut Tree) -> io::Result<()>,
+    ) -> io::Result<()> {
+        run_on_pool(|| self.get_trees_mut().into_iter().map(update).fold(Ok(()), Result::and))
+    }
+
     pub fn compute_header(&self) -> StateHeader {
         StateHeader {
             version: FormatVersion::V1,
@@ -82,7 +98,7 @@ impl State {
     /// Runs steps until the state is at `target`, whose `step_count` is at least 1, and
     /// hashes the result.
     pub fn advance_to(self, archive: &dyn Archive, target: Position) -> Result<Self, HistoryError> {
-        run_on_pool(|| self.run_steps(archive, target))
+        run_on_pool(|| catch_cold_error(|| self.run_steps(archive, target))?)
     }
 
     fn run_steps(self, archive: &dyn Archive, target: Position) -> Result<Self, HistoryError> {
@@ -102,6 +118,9 @@ impl State {
             let slice_step_count = source.remaining_step_count.min(STEPS_PER_SLICE);
             step_count += settlement.run_steps(&mut source, slice_step_count)?;
             settlement.ledger.load_values(std::mem::take(&mut source.upcoming_keys));
+            settlement
+                .ledger
+                .prefetch_cold_records(&std::mem::take(&mut source.upcoming_cold_keys));
         }
         let Settlement { ledger, records, cursor } = settlement;
         let (ledger, records) = (ledger.into_tree(), records.into_tree());
@@ -111,21 +130,27 @@ impl State {
     }
 
     /// Writes the version, step count and state header, then the ledger and the records.
-    pub(crate) fn write_snapshot(&self, mut writer: impl Write) -> io::Result<()> {
+    pub(crate) fn write_snapshot(
+        &self,
+        form: SnapshotForm,
+        mut writer: impl Write,
+    ) -> io::Result<()> {
         let header = self.compute_header();
         borsh::to_writer(
             &mut writer,
             &(FormatVersion::V1, self.step_count, header, header.compute_digest()),
         )?;
-        self.settlement.ledger.write_snapshot(&mut writer)?;
-        self.settlement.records.write_snapshot(writer)
+        self.get_trees().into_iter().try_for_each(|tree| tree.write_snapshot_as(form, &mut writer))
     }
 
-    pub(crate) fn read_snapshot(mut reader: impl Read, related_ledger: &Tree) -> io::Result<Self> {
+    pub(crate) fn read_snapshot(
+        mut reader: impl Read,
+        [related_ledger, related_records]: [&Tree; 2],
+    ) -> io::Result<Self> {
         let (FormatVersion::V1, step_count, header, expected): (_, _, StateHeader, Digest) =
             borsh::BorshDeserialize::deserialize_reader(&mut reader)?;
         let ledger = related_ledger.read_related_snapshot(&mut reader).map_err(io::Error::other)?;
-        let records = Tree::read_snapshot(reader).map_err(io::Error::other)?;
+        let records = related_records.read_related_snapshot(reader).map_err(io::Error::other)?;
         let state =
             Self { settlement: Settlement { ledger, records, cursor: header.cursor }, step_count };
         match state.compute_digest() {

@@ -7,6 +7,7 @@ use tovana_archive::ArchiveError;
 use tovana_ledger::LedgerError;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{BaseHeight, DecodeError};
+use tovana_state::ColdError;
 
 /// Why a submitted operation has no receipt.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -79,6 +80,8 @@ pub enum StoreError {
     /// The local data is intact, so this never stops the replica.
     #[error(transparent)]
     Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    ColdRead(#[from] ColdError),
     #[error("base chain store: {0}")]
     Base(String),
 }

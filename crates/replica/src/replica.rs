@@ -14,6 +14,7 @@ use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
 use tovana_protocol::{
     Address, BaseHeight, Committee, Equivocation, Operation, OperationId, Receipt, Segment, encode,
 };
+use tovana_state::ColdStore;
 
 use crate::chain::Chain;
 use crate::consensus::Participation;
@@ -100,6 +101,11 @@ impl Replica {
 
     pub async fn wait_for_failure(&self) -> Failure {
         self.failure.wait().await
+    }
+
+    /// Holds the cold records of a ledger that [`Self::set_settled_ledger`] supplies.
+    pub fn get_cold_store(&self) -> &ColdStore {
+        &self.chain.executor.cold_store
     }
 
     /// Until this is called, the replica waits at the end of forced progress.

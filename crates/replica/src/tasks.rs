@@ -14,6 +14,7 @@ use tovana_protocol::SideHeight;
 
 use crate::archiving::{archive_history, retry_after_archive_errors, scrub_archive};
 use crate::chain::{Chain, write_snapshots};
+use crate::cold_records::{evict_cold_records, maintain_cold_files};
 use crate::consensus::{Participation, run_operator};
 use crate::execution::preload_settled_ledgers;
 use crate::proposals::collect_proposals;
@@ -145,6 +146,8 @@ impl Tasks {
             .spawn("statements", retry_after_archive_errors(chain(), statements::build_statements));
         tasks.spawn("log sync", maintenance::sync_log(chain()));
         tasks.spawn("snapshots", write_snapshots(chain()));
+        tasks.spawn("cold records", evict_cold_records(chain()));
+        tasks.spawn("cold files", maintain_cold_files(chain()));
         tasks.spawn("archiver", archive_history(chain()));
         tasks.spawn("archive scrubber", scrub_archive(chain()));
         let is_operator = self.peers.is_operator();

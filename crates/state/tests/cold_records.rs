@@ -30,11 +30,11 @@ struct Pair {
     expected: Tree,
 }
 
-/// One key in 16 shares a prefix of 240 bits with the others of its kind.
+/// One key in 16 shares a prefix of 224 bits with the others of its kind.
 fn derive_key(index: u32) -> Key {
     let mut key = Digest::hash_value(Domain::StateKey, &index);
     if index.is_multiple_of(16) {
-        key.0[..30].fill(7);
+        key.0[..28].fill(7);
     }
     key
 }
@@ -145,7 +145,8 @@ fn every_version_equals_a_tree_in_memory() {
         let store = open_store(&directory);
         let mut versions = vec![Pair::new(&store)];
         for _ in 0..60 {
-            let age = if random.random_bool(0.7) { 0 } else { random.random_range(0..versions.len()) };
+            let age =
+                if random.random_bool(0.7) { 0 } else { random.random_range(0..versions.len()) };
             let mut pair = versions[versions.len() - 1 - age].clone();
             let writes = generate_writes(&mut random, key_count, hot_fraction);
             match random.random_range(0..10) {
@@ -165,12 +166,14 @@ fn every_version_equals_a_tree_in_memory() {
                 7 => pair.tree.adopt_evictions().unwrap(),
                 8 => pair.tree.evict_replayed_records().unwrap(),
                 _ => {
-                    let forms = [SnapshotForm::Portable, SnapshotForm::Delta, SnapshotForm::CompactDelta];
+                    let forms =
+                        [SnapshotForm::Portable, SnapshotForm::Delta, SnapshotForm::CompactDelta];
                     pair.tree.retain_cold_files().unwrap();
                     let bytes = encode_snapshot(&pair.tree, forms[random.random_range(0..3)]);
                     let export = store.export_snapshot(Cursor::new(bytes.clone())).unwrap();
                     Tree::receive_snapshot(export, pair.expected.compute_root()).unwrap();
-                    pair = pair.reload(&versions[random.random_range(0..versions.len())].tree, &bytes);
+                    pair =
+                        pair.reload(&versions[random.random_range(0..versions.len())].tree, &bytes);
                 }
             }
             store.compact_files().unwrap();
@@ -203,7 +206,8 @@ fn only_hot_entries_stay_in_memory_and_their_writes_read_no_file() {
     assert_eq!(pair.tree.prove(&derive_key(1)), pair.expected.prove(&derive_key(1)));
     assert_eq!(pair.tree.read_hot(&derive_key(1_001), |_| ()), None);
     store.check_health().unwrap();
-    let is_filtered = |index: &u32| catch_cold_error(|| pair.tree.contains(&derive_key(*index))).is_ok();
+    let is_filtered =
+        |index: &u32| catch_cold_error(|| pair.tree.contains(&derive_key(*index))).is_ok();
     assert!((30_001..40_000).step_by(2).filter(is_filtered).count() > 4_800);
 }
 
@@ -246,14 +250,18 @@ fn a_corrupt_delta_or_index_is_refused() {
     let directory = TempDir::new().unwrap();
     let mut pair = Pair::build(&open_store(&directory), 5, 100, 1);
     pair.apply_writes(&[(derive_key(50), None)]);
-    let read_delta = |bytes: &[u8]| open_store(&directory).create_tree().read_related_snapshot(bytes);
+    let read_delta =
+        |bytes: &[u8]| open_store(&directory).create_tree().read_related_snapshot(bytes);
     for form in [SnapshotForm::Delta, SnapshotForm::CompactDelta] {
         let delta = encode_snapshot(&pair.tree, form);
         assert!(read_delta(&delta).unwrap().iter().eq(pair.expected.iter()));
         for offset in 0..delta.len() {
             let mut bytes = delta.clone();
             bytes[offset] ^= 1;
-            assert!(read_delta(&bytes).is_err() && read_delta(&delta[..offset]).is_err(), "{offset}");
+            assert!(
+                read_delta(&bytes).is_err() && read_delta(&delta[..offset]).is_err(),
+                "{offset}"
+            );
         }
         Tree::receive_snapshot(&delta[..], pair.tree.compute_root()).unwrap_err();
     }
@@ -304,7 +312,9 @@ fn a_snapshot_of_a_lost_generation_is_refused_after_its_number_is_used_again() {
     let mut pair = Pair::build(&open_store(&directory), 5, 100, 1);
     let (start, first_delta) = (pair.clone(), encode_snapshot(&pair.tree, SnapshotForm::Delta));
     let evict_range = |pair: &mut Pair, start: u32| {
-        pair.apply_writes(&Vec::from_iter((start..start + 50).map(|it| (derive_key(it), Some(vec![])))));
+        pair.apply_writes(&Vec::from_iter(
+            (start..start + 50).map(|it| (derive_key(it), Some(vec![]))),
+        ));
         pair.tree.evict_cold_records().unwrap();
         encode_snapshot(&pair.tree, SnapshotForm::Delta)
     };
@@ -344,7 +354,8 @@ fn a_large_portable_snapshot_spills_and_its_files_last_only_while_needed() {
     let (store, mut expected) = (open_store(&directory), Overlay::new(Tree::default()));
     (0..60_000).for_each(|index| expected.set(derive_key(index), &[index as u8; 200]));
     let expected = expected.into_tree();
-    let (bytes, root) = (encode_snapshot(&expected, SnapshotForm::Portable), expected.compute_root());
+    let (bytes, root) =
+        (encode_snapshot(&expected, SnapshotForm::Portable), expected.compute_root());
     let receive = || store.create_tree().receive_related_snapshot(&bytes[..], root).unwrap();
     let (mut retained, temporary) = (receive(), receive());
     assert!(retained.count_resident_entries() < 25_000);
@@ -355,7 +366,8 @@ fn a_large_portable_snapshot_spills_and_its_files_last_only_while_needed() {
     retained.retain_cold_files().unwrap();
     let delta = encode_snapshot(&retained, SnapshotForm::Delta);
     assert!(delta.len() < bytes.len() / 100);
-    Tree::receive_snapshot(store.export_snapshot(Cursor::new(delta.clone())).unwrap(), root).unwrap();
+    Tree::receive_snapshot(store.export_snapshot(Cursor::new(delta.clone())).unwrap(), root)
+        .unwrap();
     drop(retained);
     for (tree, file_count) in [(Some(temporary), 3), (None, 2)] {
         store.compact_files().unwrap();

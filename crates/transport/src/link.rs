@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, bail};
+use anyhow::{Context as _, bail, ensure};
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::{DefaultBodyLimit, Request};
@@ -20,6 +20,7 @@ use futures::{StreamExt, TryStreamExt};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
+use tokio::io::{AsyncWrite, AsyncWriteExt as _};
 use tokio::net::UnixStream;
 use tovana_api::{ApiError, ErrorCode};
 use tovana_http_server::ConnectionMeter;
@@ -73,7 +74,7 @@ impl LinkClient {
         Ok(decode(&body)?)
     }
 
-    pub async fn post_bytes(
+    async fn post_bytes(
         &self,
         path: &str,
         body: Vec<u8>,
@@ -85,6 +86,24 @@ impl LinkClient {
             bail!("{}", String::from_utf8_lossy(response.body()));
         }
         Ok(response.into_body())
+    }
+
+    /// Posts `body`, and writes a response of any length to `output`.
+    pub async fn download_response(
+        &self,
+        path: &str,
+        body: Vec<u8>,
+        output: &mut (impl AsyncWrite + Unpin),
+    ) -> anyhow::Result<()> {
+        let request = Request::post(format!("http://link{path}")).body(body.into())?;
+        let mut sender = self.0.lock().clone();
+        let response = sender.send_request(request).await?;
+        ensure!(response.status().is_success(), "{path} has status {}", response.status());
+        let mut chunks = Body::new(response.into_body()).into_data_stream();
+        while let Some(chunk) = chunks.try_next().await? {
+            output.write_all(&chunk).await?;
+        }
+        Ok(output.flush().await?)
     }
 
     /// Passes a request from the public port to the other process's public routes. The request

@@ -1,6 +1,7 @@
 //! What other services see of settlement.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use prometheus_client::metrics::gauge::Gauge;
@@ -12,10 +13,10 @@ use tovana_ledger::schedule::{self, CheckpointRecord, Mode, Progress};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::game::{Statement, compute_verdict_key};
 use tovana_protocol::{BaseHeight, Digest, VaultIndex};
-use tovana_prover::{History, HistoryError, Position, Prover, State};
+use tovana_prover::{ColdStores, History, HistoryError, Position, Prover, State};
 use tovana_settlement::{ChallengeRecord, Records, Settlement};
-use tovana_state::Tree;
-use tovana_storage::Store;
+use tovana_state::{ColdError, Tree};
+use tovana_storage::{Disk as _, Store};
 
 use super::CheckpointData;
 use super::archive::NodeArchive;
@@ -26,7 +27,8 @@ use crate::{Config, Metrics};
 
 pub type GenesisLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;
 
-const REPLAY_RETRY_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const REPLAY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Settlement after a finalized base block.
 ///
@@ -108,8 +110,9 @@ impl SettlementHandle {
         let data = Arc::new(CheckpointData::open(store, archive.clone(), network_id)?);
         let inputs = Arc::new(NodeArchive::new(base.clone(), data.clone()));
         let files = create_disk(&config.data_directory.join("settlement"))?;
+        let cold_stores = ColdStores::open(files.get_root(), store.get_mirror_root())?;
         let disk = Arc::new(SettlementDisk::new(files, archive));
-        let history = Arc::new(History::open(disk.clone(), inputs, load_genesis)?);
+        let history = Arc::new(History::open(disk.clone(), inputs, load_genesis, cold_stores)?);
         Ok(Self {
             view: watch::Sender::new(Arc::new(SettledView::from_state(history.get_head()))),
             history,
@@ -118,6 +121,16 @@ impl SettlementHandle {
             height_gauge: Gauge::default(),
             forced_gauge: Gauge::default(),
         })
+    }
+
+    /// Completes once a cold record has no readable copy. A restart then loads an earlier state.
+    pub(crate) async fn wait_for_failure(&self) -> ColdError {
+        loop {
+            if let Err(error) = self.history.get_cold_stores().check_health() {
+                return error;
+            }
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+        }
     }
 
     pub fn get_view(&self) -> Arc<SettledView> {

@@ -1,10 +1,12 @@
 //! Keeps the prover's files whole, so that no move waits for a recomputation.
 
+use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tovana_prover::{History, HistoryError};
+use tovana_state::ColdStore;
 use tovana_transport::run_blocking;
 
 use crate::Guard;
@@ -15,10 +17,11 @@ const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 /// The pause after a scrub is this many times as long as the scrub.
 const SCRUB_PAUSE_FACTOR: u32 = 500;
 const MAX_SCRUB_INTERVAL: Duration = Duration::from_secs(1_800);
+const COLD_FILES_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// The last error of each of the three jobs.
-type Failures = Mutex<[Option<String>; 3]>;
+/// The last error of each of the five jobs.
+type Failures = Mutex<[Option<String>; 5]>;
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     let (guard, failures) = (&guard, &Failures::default());
@@ -48,7 +51,34 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
             tracing::info!(height_count, "recomputed the results of settlement");
         }
     };
-    tokio::join!(save_cache, scrub, recompute).0
+    let compact = async {
+        loop {
+            sleep(COLD_FILES_INTERVAL).await;
+            let job = |history: &History| maintain_cold_stores(history, ColdStore::compact_files);
+            run_until_success(guard, failures, 3, job).await;
+        }
+    };
+    // An unresponsive mirror blocks only this job.
+    let mirror = async {
+        loop {
+            sleep(COLD_FILES_INTERVAL).await;
+            // A mirror that is unavailable may be an empty mount point, which must stay empty.
+            if guard.store.check_mirror().is_ok() {
+                let copy_and_scrub = |history: &History| {
+                    maintain_cold_stores(history, |it| it.update_mirror().and(it.scrub_pages()))
+                };
+                run_job(guard, failures, 4, copy_and_scrub).await;
+            }
+        }
+    };
+    tokio::join!(save_cache, scrub, recompute, compact, mirror).0
+}
+
+fn maintain_cold_stores(
+    history: &History,
+    work: fn(&ColdStore) -> io::Result<()>,
+) -> Result<(), HistoryError> {
+    history.get_cold_stores().maintain_stores(work).map_err(HistoryError::from_cold_write)
 }
 
 async fn run_until_success<T: Send + 'static>(
@@ -58,13 +88,22 @@ async fn run_until_success<T: Send + 'static>(
     job: fn(&History) -> Result<T, HistoryError>,
 ) -> T {
     loop {
-        let result = run_blocking(guard, move |guard| Ok(job(&guard.settlement.history)?)).await;
-        failures.lock()[job_index] = result.as_ref().err().map(|error| format!("{error:#}"));
-        let failure = failures.lock().iter().flatten().next().cloned();
-        guard.health.report(Duty::SettlementFiles, failure.map_or(Ok(()), Err));
-        match result {
-            Ok(value) => return value,
-            Err(_) => sleep(RETRY_DELAY).await,
+        match run_job(guard, failures, job_index, job).await {
+            Some(value) => return value,
+            None => sleep(RETRY_DELAY).await,
         }
     }
+}
+
+async fn run_job<T: Send + 'static>(
+    guard: &Guard,
+    failures: &Failures,
+    job_index: usize,
+    job: fn(&History) -> Result<T, HistoryError>,
+) -> Option<T> {
+    let result = run_blocking(guard, move |guard| Ok(job(&guard.settlement.history)?)).await;
+    failures.lock()[job_index] = result.as_ref().err().map(|error| format!("{error:#}"));
+    let failure = failures.lock().iter().flatten().next().cloned();
+    guard.health.report(Duty::SettlementFiles, failure.map_or(Ok(()), Err));
+    result.ok()
 }

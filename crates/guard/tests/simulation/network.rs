@@ -23,7 +23,8 @@ use tovana_protocol::{
     Signature, merkle,
 };
 use tovana_prover::{
-    Archive, ArchivedSegment, BlockOutline, History, HistoryError, State, build_era_parameters,
+    Archive, ArchivedSegment, BlockOutline, ColdStores, History, HistoryError, State,
+    build_era_parameters,
 };
 use tovana_settlement::LogId;
 use tovana_state::Tree;
@@ -111,7 +112,8 @@ impl Network {
 
     pub fn open_history(&self, disk: &MemoryDisk) -> Result<Arc<History>, HistoryError> {
         let state = self.genesis_state.clone();
-        let (archive, load_genesis) = (self.archive.clone(), Box::new(move || Ok(state.clone())));
+        let (archive, load_genesis, ColdStores::default()) =
+            (self.archive.clone(), Box::new(move || Ok(state.clone())));
         let history = History::open(Arc::new(disk.clone()), archive, load_genesis)?;
         Ok(Arc::new(history.with_snapshot_interval(SNAPSHOT_INTERVAL_STEPS)))
     }

@@ -58,11 +58,11 @@ use self::meter::Meter;
 pub use self::meter::{
     Grant, Workload, compute_executed_cost, get_workload, meter_transaction, sum_import_costs,
 };
-pub(crate) use self::records::get_block_totals_key;
 pub use self::packing::pack_post;
 pub use self::prefix::{get_longest_posted_prefix, get_prefix, is_prefix_segment_posted};
 #[cfg(any(test, feature = "testkit"))]
 pub use self::quorum::Quorum;
+pub(crate) use self::records::get_block_totals_key;
 use self::records::{RecordKey, Schedule};
 pub use self::registry::get_registry;
 pub use self::seal::{find_unsealed_height, get_sealed_height};

@@ -1,6 +1,7 @@
 //! The state that the services of the replica process share.
 
 use std::fs::File;
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -9,6 +10,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::io::AsyncSeekExt as _;
 use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -17,7 +19,7 @@ use tovana_chain::{BaseClient, Follower};
 use tovana_guard::side_chain::LogId;
 use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey, Segment, encode};
 use tovana_replica::{ConsensusConfig, Interceptor, Peer, Replica};
-use tovana_state::Tree;
+use tovana_state::{ColdStore, Tree};
 use tovana_transport::link::LinkClient;
 use tovana_transport::peer::Peers;
 use tovana_transport::{Metrics, serve_link};
@@ -70,8 +72,11 @@ impl ReplicaContext {
         let status = guard.call(&GetGuardStatus { known: None }).await?;
         insert_peers(&peers, &status);
         let (base, replica) = open_replica(config, peers.watch_directory(), interceptor).await?;
-        let client = guard.clone();
-        let read_ledger = move |height| fetch_settled_ledger(client.clone(), height).boxed();
+        let (client, store) = (guard.clone(), replica.get_cold_store().clone());
+        let directory = Path::new(&config.data_directory).join(DIRECTORY_NAME);
+        let read_ledger = move |height| {
+            fetch_settled_ledger(client.clone(), store.clone(), directory.clone(), height).boxed()
+        };
         replica.set_settled_ledger(Arc::new(read_ledger));
         let client = guard.clone();
         replica.set_settled_segments(Arc::new(move |root, range| {
@@ -203,11 +208,20 @@ fn insert_peers(peers: &Peers, status: &GuardStatus) {
         .for_each(|peer| peers.insert(peer.address, &peer.url, peer.p2p_address.clone()));
 }
 
-async fn fetch_settled_ledger(guard: LinkClient, height: BaseHeight) -> Tree {
+/// The ledger may be larger than memory, so it passes through an unnamed file in `directory`.
+async fn fetch_settled_ledger(
+    guard: LinkClient,
+    store: ColdStore,
+    directory: PathBuf,
+    height: BaseHeight,
+) -> Tree {
     loop {
         let fetch = async {
-            let bytes = guard.post_bytes(SETTLED_LEDGER_PATH, encode(&height), usize::MAX).await?;
-            anyhow::Ok(spawn_blocking(move || Tree::read_snapshot(&bytes[..])).await??)
+            let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&directory)?);
+            guard.download_response(SETTLED_LEDGER_PATH, encode(&height), &mut file).await?;
+            file.rewind().await?;
+            let (reader, related) = (BufReader::new(file.into_std().await), store.create_tree());
+            anyhow::Ok(spawn_blocking(move || related.read_related_snapshot(reader)).await??)
         };
         match fetch.await {
             Ok(ledger) => return ledger,

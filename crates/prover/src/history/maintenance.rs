@@ -64,6 +64,9 @@ impl History {
         {
             self.snapshots.save(&self.replay_to(position)?, kind)?;
         }
+        if let Some(error) = self.last_eviction_error.lock().clone() {
+            return Err(HistoryError::ColdWrite(error));
+        }
         self.last_save_result.lock().clone().map_err(HistoryError::from)
     }
 

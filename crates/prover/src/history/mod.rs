@@ -1,5 +1,6 @@
 //! The trace that this node has executed, and access to any state in it.
 
+mod eviction;
 mod maintenance;
 
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::answers::Answers;
 use crate::results::{HeightResult, Results};
 use crate::snapshots::{Kind, Snapshots};
 use crate::state_cache::StateCache;
-use crate::{Archive, HistoryError, Position, State};
+use crate::{Archive, ColdStores, HistoryError, Position, State};
 
 /// The least number of steps between two snapshots, which bound a replay.
 const MIN_SNAPSHOT_INTERVAL: u64 = 1 << 19;
@@ -35,6 +36,7 @@ pub type GenesisLoader = Box<dyn Fn() -> Result<State, HistoryError> + Send + Sy
 pub struct History {
     archive: Arc<dyn Archive>,
     load_genesis: GenesisLoader,
+    cold_stores: ColdStores,
     snapshots: Snapshots,
     snapshot_interval: Option<u64>,
     results: Results,
@@ -42,6 +44,7 @@ pub struct History {
     maintenance: Maintenance,
     /// Settlement goes on without a snapshot that it cannot write, and the next scrub reports it.
     last_save_result: Mutex<Result<(), FileError>>,
+    last_eviction_error: Mutex<Option<Arc<std::io::Error>>>,
     /// The state after the last finished height.
     head: Mutex<State>,
     /// The work since the last snapshot of a finished height. Its lock admits one writer.
@@ -59,22 +62,28 @@ impl History {
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
         load_genesis: GenesisLoader,
+        cold_stores: ColdStores,
     ) -> Result<Self, HistoryError> {
-        let snapshots = Snapshots::open(disk.clone())?;
+        let stores = cold_stores.clone();
+        let load_genesis = Box::new(move || Ok(stores.attach_state(load_genesis()?)));
+        let snapshots = Snapshots::open(disk.clone(), &cold_stores)?;
+        let [empty_ledger, _] = cold_stores.create_trees();
         let results = Results::open(disk.clone());
-        let head = match snapshots.load_newest(&Tree::default(), |position| position.is_end()) {
+        let head = match snapshots.load_newest(&empty_ledger, |position| position.is_end()) {
             Some(state) => state,
             None => load_genesis().inspect(|state| _ = results.insert(state))?,
         };
         Ok(Self {
             archive,
             load_genesis,
+            cold_stores,
             snapshots,
             snapshot_interval: None,
             results,
             answers: Answers::open(disk),
             maintenance: Maintenance::default(),
             last_save_result: Mutex::new(Ok(())),
+            last_eviction_error: Mutex::default(),
             head: Mutex::new(head),
             unsaved_step_count: Mutex::new(0),
             replayed_states: Mutex::new(StateCache::new(MAX_CACHED_BYTES)),
@@ -92,6 +101,10 @@ impl History {
 
     pub fn get_archive(&self) -> &dyn Archive {
         &*self.archive
+    }
+
+    pub fn get_cold_stores(&self) -> &ColdStores {
+        &self.cold_stores
     }
 
     pub fn get_head(&self) -> State {
@@ -118,9 +131,14 @@ impl History {
         let interval_share = start_time.elapsed().div_duration_f64(MAX_UNSAVED_DURATION);
         let timed_step_count = (interval_share * snapshot_interval as f64) as u64;
         *unsaved_step_count += timed_step_count.max(STEPS_PER_HEIGHT + state.get_step_count());
-        if *unsaved_step_count >= snapshot_interval {
+        // Records that were loaded from a portable snapshot would be written again at each start.
+        let has_new_files = state.get_trees().into_iter().any(Tree::has_temporary_cold_files);
+        if *unsaved_step_count >= snapshot_interval || has_new_files {
+            self.prepare_snapshot(&mut state);
             *self.last_save_result.lock() = self.save_head(&state, Kind::Recent);
             *unsaved_step_count = 0;
+        } else {
+            self.evict_from_head(&mut state);
         }
         self.replayed_states.lock().count_height();
         // The old head is dropped outside the lock, because that may free a whole tree.
@@ -147,15 +165,16 @@ impl History {
             return Ok(state);
         }
         let _permit = self.acquire_replay_permit();
-        let state = self.advance_state(self.load_nearest(target)?, target)?;
+        let state = self.replay_state(self.load_nearest(target)?, target)?;
         self.replayed_states.lock().insert(state.clone());
         Ok(state)
     }
 
-    /// A snapshot costs in proportion to the state, so its cost for each step stays constant.
+    /// A snapshot costs in proportion to the resident entries, so its cost for each step stays constant.
     fn get_snapshot_interval(&self, state: &State) -> u64 {
-        self.snapshot_interval
-            .unwrap_or(MIN_SNAPSHOT_INTERVAL.max(state.settlement.ledger.len() / 2))
+        self.snapshot_interval.unwrap_or(
+            MIN_SNAPSHOT_INTERVAL.max(state.settlement.ledger.count_resident_entries() / 2),
+        )
     }
 
     fn save_head(&self, head: &State, kind: Kind) -> Result<(), FileError> {
@@ -179,7 +198,17 @@ impl History {
     ) -> Result<State, HistoryError> {
         let Some(previous_height) = height.0.checked_sub(1) else { return (self.load_genesis)() };
         let replay = || self.replay_to(Position::at_end(BaseHeight(previous_height)));
-        self.advance_state(previous.map_or_else(replay, Ok)?, Position::at_end(height))
+        self.replay_state(previous.map_or_else(replay, Ok)?, Position::at_end(height))
+    }
+
+    /// As [`Self::advance_state`], for any state but the head, and in bounded memory.
+    fn replay_state(&self, mut state: State, target: Position) -> Result<State, HistoryError> {
+        while state.get_position() < target {
+            let end = self.find_stride_end(state.get_height(), target);
+            state = self.advance_state(state, end)?;
+            self.evict_from_replay(&mut state);
+        }
+        Ok(state)
     }
 
     /// As [`State::advance_to`], but waits for segments that the archive can fetch. After the first

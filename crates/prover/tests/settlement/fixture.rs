@@ -10,7 +10,9 @@ use tovana_ledger::write_genesis_state;
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::{abi, wrap_block, wrap_state};
 use tovana_protocol::{BaseHeight, Digest, Era};
-use tovana_prover::{Archive, History, Position, State, collect_step_preimages, get_era_program};
+use tovana_prover::{
+    Archive, ColdStores, History, Position, State, collect_step_preimages, get_era_program,
+};
 use tovana_state::Tree;
 use tovana_storage::MemoryDisk;
 use tovana_vm::Machine;
@@ -25,6 +27,7 @@ pub struct Fixture {
     pub genesis_state: State,
     pub tip: BaseHeight,
     pub disk: MemoryDisk,
+    pub cold_stores: ColdStores,
     /// For how many blocks after the commit that replaced it the image of era 2 must still agree.
     pub transition_blocks: u32,
     /// The block of the commit that ended era 1.
@@ -40,6 +43,7 @@ impl Fixture {
             archive: Arc::new(archive),
             tip: BaseHeight(network.chain.blocks.len() as u32 - 1),
             disk: MemoryDisk::new(0),
+            cold_stores: ColdStores::default(),
             transition_blocks: network.config.parameters.availability_window,
             era_1_end: get_era_start(&network.state)
                 .and_then(|start| Some(start.registry_origin?.height)),
@@ -53,7 +57,8 @@ impl Fixture {
     pub fn open_history_with(&self, archive: Arc<dyn Archive>) -> History {
         let state = self.genesis_state.clone();
         let load_genesis = Box::new(move || Ok(state.clone()));
-        History::open(Arc::new(self.disk.clone()), archive, load_genesis).unwrap()
+        History::open(Arc::new(self.disk.clone()), archive, load_genesis, self.cold_stores.clone())
+            .unwrap()
     }
 
     pub fn settle_to(&self, height: BaseHeight) -> State {

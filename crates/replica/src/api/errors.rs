@@ -1,9 +1,15 @@
 //! The stable error code of each failure.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::FutureExt as _;
 use tovana_api::{ApiError, ErrorCode};
 use tovana_ledger::LedgerError;
+use tovana_state::ColdError;
 
 use crate::{Replica, StoreError, SubmitError, View};
 
@@ -38,10 +44,20 @@ impl From<StoreError> for ApiError {
                 ErrorCode::Unavailable,
                 "this node cannot read its archive of old history now; retry, or ask another node",
             ),
+            StoreError::ColdRead(_) => Self::new(
+                ErrorCode::Unavailable,
+                "this node cannot read its old records now; retry, or ask another node",
+            ),
             _ if error.is_corrupt_table() => Self::new(ErrorCode::Unavailable, error),
             _ => Self::new(ErrorCode::Internal, error),
         }
     }
+}
+
+/// Answers `unavailable` for a route whose read of a cold record has failed.
+pub async fn catch_cold_errors(request: Request, next: Next) -> Result<Response, ApiError> {
+    let result = AssertUnwindSafe(next.run(request)).catch_unwind().await;
+    result.map_err(|panic| StoreError::from(ColdError::from_panic(panic)).into())
 }
 
 fn get_code(error: &LedgerError) -> ErrorCode {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use axum::Router;
+use axum::middleware::from_fn;
 use axum::routing::{get, post};
 use tovana_api::{ApiError, route};
 use tovana_protocol::SideHeight;
 use tovana_state::Tree;
 
-use super::{accounts, pending_withdrawals};
+use super::{accounts, catch_cold_errors, pending_withdrawals};
 use crate::Replica;
 
 /// A current ledger, and the side height to report with it.
@@ -40,5 +41,6 @@ pub fn build_ledger_router(source: LedgerSource) -> Router {
         .route(route::LIST_WITHDRAWALS.path, get(pending_withdrawals::list_withdrawals))
         .route(route::GET_CONNECTOR_USE.path, get(pending_withdrawals::get_connector_use))
         .route(route::GET_PAYMENT_RECORD.path, get(accounts::get_payment_record))
+        .route_layer(from_fn(catch_cold_errors))
         .with_state(source)
 }

@@ -13,12 +13,14 @@ mod watchers;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
+use axum::middleware::from_fn;
 use axum::routing::{get, post};
 use tovana_api::batch::MAX_BATCH_BYTES;
 use tovana_api::server::{ApiResult, Json, Query};
 use tovana_api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
 use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES};
 
+pub use self::errors::catch_cold_errors;
 pub use self::ledger_source::{LedgerSource, build_ledger_router};
 use crate::Replica;
 use crate::custody::{STATEMENTS_PATH, stream_statements};
@@ -39,11 +41,17 @@ pub fn build_router(replica: Replica) -> Router {
         .route(route::SUBMIT_BATCH_PATH, post(operations::submit_batch).layer(batch_limit))
         .route(route::GET_RECEIPT.path, get(operations::get_receipt))
         .route(route::GET_STATE_PROOF.path, get(operations::get_state_proof))
-        .route(route::GET_ACCOUNT_PROOF.path, get(account_proof::prove_account))
+        .route(
+            route::GET_ACCOUNT_PROOF.path,
+            get(account_proof::prove_account).layer(from_fn(catch_cold_errors)),
+        )
         .route(route::GET_RECEIPT_BY_NONCE.path, get(accounts::get_receipt))
         .route(route::LIST_HISTORY.path, get(accounts::list_history))
         .route(route::STREAM_PAYMENTS.path, get(accounts::stream_payments))
-        .route(route::GET_PAYMENT_RECORD_PROOF.path, get(account_proof::prove_payment_record))
+        .route(
+            route::GET_PAYMENT_RECORD_PROOF.path,
+            get(account_proof::prove_payment_record).layer(from_fn(catch_cold_errors)),
+        )
         .merge(statements::build_router())
         .route(route::LIST_WATCHER_ACTIONS.path, watchers::build_route())
         .route(

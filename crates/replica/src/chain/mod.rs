@@ -130,8 +130,12 @@ impl Chain {
         let snapshot_path = directory.join("snapshot");
         let executor = Arc::new(Executor::new(network_id, base, Arc::clone(&log), directory)?);
 
-        let snapshots = Snapshots::new(snapshot_path, config.tuning.snapshot_interval_operations);
-        let load_genesis_state = Arc::clone(&config.load_genesis_state);
+        let cold_store = executor.cold_store.clone();
+        let interval = config.tuning.snapshot_interval_operations;
+        let snapshots = Snapshots::new(snapshot_path, cold_store.clone(), interval);
+        let load_tree = Arc::clone(&config.load_genesis_state);
+        let load_genesis_state: GenesisLoader =
+            Arc::new(move || Ok(load_tree()?.with_cold_store(&cold_store)));
         let statements = Statements::new(index.access(Index::count_statement_segments)?);
         let state =
             recover_state(&executor, &log, &snapshots, &statements, &load_genesis_state).await?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tovana_protocol::SideHeight;
+use tovana_state::ColdStore;
 
 use super::snapshots::Snapshots;
 use super::{Chain, get_next_epoch};
@@ -155,8 +156,8 @@ async fn load_state(
     segment_count: u64,
 ) -> Result<ChainState, StoreError> {
     let (path, load_genesis) = (snapshots.path.clone(), Arc::clone(load_genesis));
-    let log = Arc::clone(log);
-    let state = run_blocking(move || match load_snapshot(&path, segment_count)? {
+    let (log, cold_store) = (Arc::clone(log), snapshots.cold_store.clone());
+    let state = run_blocking(move || match load_snapshot(&path, &cold_store, segment_count)? {
         Some(state) if has_logged_byte_count(&log, &state.log)? => Ok::<_, StoreError>(state),
         _ => Ok(ChainState { tree: load_genesis()?, log: LogState::default() }),
     })
@@ -175,8 +176,12 @@ fn has_logged_byte_count(log: &Log, state: &LogState) -> Result<bool, StoreError
 }
 
 /// A snapshot only saves time. One that is ahead of the log is deleted, since it may be of a fork.
-fn load_snapshot(path: &Path, segment_count: u64) -> std::io::Result<Option<ChainState>> {
-    match Snapshot::load(path) {
+fn load_snapshot(
+    path: &Path,
+    cold_store: &ColdStore,
+    segment_count: u64,
+) -> std::io::Result<Option<ChainState>> {
+    match Snapshot::load(path, cold_store) {
         Ok(snapshot) if snapshot.state.log.get_segment_count() <= segment_count => {
             return Ok(Some(snapshot.state));
         }
@@ -207,7 +212,13 @@ async fn replay_log(
             executor.load_segments(start..end)
         )?;
         (state, segments, start) = (execution.state, next_segments, end);
+        if state.tree.needs_eviction() {
+            state = run_blocking(move || state.tree.evict_cold_records().map(|()| state)).await?;
+        }
         statements.offer_state(&state);
+    }
+    if state.tree.has_cold_records() {
+        state = run_blocking(move || state.tree.adopt_evictions().map(|()| state)).await?;
     }
     Ok(state)
 }

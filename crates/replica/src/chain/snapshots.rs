@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tovana_ledger::Queries;
+use tovana_state::ColdStore;
 
 use super::Chain;
 use crate::execution::LogState;
@@ -25,6 +26,7 @@ const STATEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Snapshots {
     pub path: PathBuf,
+    pub cold_store: ColdStore,
     min_interval_operations: u64,
     schedule: Mutex<Schedule>,
     /// The snapshot that waits to be written.
@@ -42,9 +44,10 @@ struct Schedule {
 }
 
 impl Snapshots {
-    pub(super) fn new(path: PathBuf, min_interval_operations: u64) -> Self {
+    pub(super) fn new(path: PathBuf, cold_store: ColdStore, min_interval_operations: u64) -> Self {
         Self {
             path,
+            cold_store,
             min_interval_operations,
             schedule: Mutex::default(),
             pending: watch::Sender::new(None),
@@ -63,11 +66,15 @@ impl Snapshots {
     /// A snapshot is due once replaying the log would cost about as much as writing one. `next` is
     /// the first header after `previous`, and may prove its state.
     pub(super) fn schedule_if_due(&self, previous: &View, next: &HeaderRecord) {
-        let interval = self.min_interval_operations.max(previous.state.len() / 2);
+        let interval =
+            self.min_interval_operations.max(previous.state.count_resident_entries() / 2);
         let (weight, mut schedule) = (weigh_log(&previous.log), self.schedule.lock());
         let is_proved = next.parent_state.segment_count == previous.header.segment_count;
+        // Records that were loaded from a portable snapshot would be written again at each start.
+        let has_new_files =
+            previous.state.has_temporary_cold_files() && weight > schedule.last_weight;
         if is_proved
-            && weight >= schedule.last_weight.saturating_add(interval)
+            && (weight >= schedule.last_weight.saturating_add(interval) || has_new_files)
             && schedule.next_time.take_if(|time| *time <= Instant::now()).is_some()
         {
             schedule.last_weight = weight;
@@ -91,7 +98,7 @@ impl Snapshots {
     fn save_snapshot(&self, snapshot: &Snapshot) -> Result<(), StoreError> {
         let mut saved_count = self.saved_segment_count.lock();
         if snapshot.state.log.get_segment_count() > *saved_count {
-            snapshot.save(&self.path)?;
+            snapshot.save(&self.path, &self.cold_store)?;
             *saved_count = snapshot.state.log.get_segment_count();
         }
         Ok(())

@@ -10,7 +10,7 @@ mod state;
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use prometheus_client::metrics::counter::Counter;
 use rayon::prelude::*;
@@ -20,13 +20,14 @@ use tovana_ledger::statement::{SegmentEntries, record_segment};
 use tovana_ledger::{Ledger, LedgerError, Origin, Queries, list_transfer_keys, schedule};
 use tovana_protocol::{BaseHeight, NetworkId, Operation, Segment};
 use tovana_signatures::SignatureCache;
-use tovana_state::{Overlay, Store, Tree};
+use tovana_state::{ColdStore, Overlay, Store, Tree};
 
 use self::host::Host;
 pub use self::host::PostedOperation;
 use self::resumption::SharedLedger;
 pub use self::resumption::preload_settled_ledgers;
 pub use self::state::{ChainState, HeadState, LogState};
+use crate::cold_records::open_cold_store;
 use crate::runtime::ExecutionThread;
 use crate::segment::CheckedSegment;
 use crate::store::Log;
@@ -71,6 +72,7 @@ pub struct Executor {
     /// Settlement starts only after the replay of the log, so that replay cannot wait for it.
     pub has_replayed_log: AtomicBool,
     pub failed_operations: Counter,
+    pub cold_store: ColdStore,
     log: Arc<Log>,
     directory: PathBuf,
     shared_ledger: SharedLedger,
@@ -106,6 +108,7 @@ impl Executor {
             settled_ledger,
             has_replayed_log,
             failed_operations: Counter::default(),
+            cold_store: open_cold_store(&directory)?,
             log,
             directory,
             shared_ledger: SharedLedger::default(),
@@ -250,8 +253,12 @@ impl Executor {
         segments: &[Arc<CheckedSegment>],
         on_violation: OnViolation,
     ) -> Result<(Execution, Option<schedule::Progress>), StoreError> {
-        let Execution { state: ChainState { tree, mut log }, violation: mut first_violation } =
+        let Execution { state: ChainState { mut tree, mut log }, violation: mut first_violation } =
             execution;
+        // During the replay at a start, the files have records that the state has yet to write.
+        if self.has_replayed_log.load(Ordering::Acquire) {
+            tree.adopt_evictions()?;
+        }
         let (mut overlay, mut resumption) = (Overlay::new(tree), None);
         for (offset, checked) in segments.iter().enumerate() {
             load_accounts(&mut overlay, segments, offset);

@@ -164,9 +164,9 @@ impl Executor {
             true => Ok(Arc::clone(&self.settled_ledger)),
             false => Err(StoreError::MissingResumption { segment_count, height }),
         };
-        let (sender, receiver) = oneshot::channel();
+        let (related, (sender, receiver)) = (self.cold_store.create_tree(), oneshot::channel());
         runtime::spawn(async move {
-            let load = cell.get_or_try_init(|| read_settled_ledger(path, height, source));
+            let load = cell.get_or_try_init(|| read_settled_ledger(path, related, height, source));
             let result = AssertUnwindSafe(load).catch_unwind().await;
             sender.send(result.map(|loaded| loaded.cloned())).ok();
         });
@@ -181,11 +181,14 @@ impl Executor {
 /// Keeps a copy at `path`, because a restart replays the log before settlement is running.
 async fn read_settled_ledger(
     path: PathBuf,
+    related: Tree,
     height: BaseHeight,
     source: Result<Arc<SetOnce<SettledLedger>>, StoreError>,
 ) -> Result<Tree, StoreError> {
     match File::open(&path) {
-        Ok(file) => match run_blocking(|| Tree::read_snapshot(BufReader::new(file))).await {
+        Ok(file) => match run_blocking(move || related.read_related_snapshot(BufReader::new(file)))
+            .await
+        {
             Ok(tree) => return Ok(tree),
             Err(error) => tracing::warn!(%height, %error, "ignoring an unreadable settled state"),
         },

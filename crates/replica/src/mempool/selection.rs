@@ -146,6 +146,7 @@ pub fn select_operations(
     let deadline = Instant::now()
         + MIN_SELECTION_TIME.max(Duration::from_millis(chain.tuning.block_interval_ms));
     let first_index = state.log.get_segment_count();
+    state.tree.adopt_evictions()?;
     let mut overlay = Overlay::new(std::mem::take(&mut state.tree));
     let (mut selection, mut remaining) = (Selection::default(), candidates.operations.as_slice());
     while !remaining.is_empty() && (selection.operation_count == 0 || Instant::now() < deadline) {

@@ -171,7 +171,11 @@ async fn replay_segments(
     } else if end == view.header.segment_count && next_takeover != Some(end) {
         Ok((view.get_chain_state(), entries))
     } else {
-        Ok((ChainState { tree: run_blocking(|| overlay.into_tree()).await, log }, entries))
+        let finish_tree = || {
+            let mut tree = overlay.into_tree();
+            tree.evict_replayed_records().map(|()| tree)
+        };
+        Ok((ChainState { tree: run_blocking(finish_tree).await?, log }, entries))
     }
 }
 

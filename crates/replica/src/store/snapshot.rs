@@ -1,15 +1,15 @@
 //! The newest snapshot of the ledger state: one file, replaced atomically.
 //!
 //! It holds a certified header and the state after that header's parent, so the file carries its
-//! own proof.
+//! own proof. Once records are cold, it is a delta over the files of a [`ColdStore`].
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Cursor, Read};
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_protocol::{Digest, FormatVersion, StateCommitment};
-use tovana_state::Tree;
+use tovana_protocol::{Digest, FormatVersion, StateCommitment, encode};
+use tovana_state::{ColdStore, SnapshotForm, Tree};
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::HeaderRecord;
@@ -30,18 +30,22 @@ pub struct Preamble {
 }
 
 impl Snapshot {
-    pub fn save(&self, path: &Path) -> io::Result<()> {
+    pub fn save(&self, path: &Path, cold_store: &ColdStore) -> io::Result<()> {
+        let mut tree = self.state.tree.clone();
+        tree.retain_cold_files()?;
         write_file_atomically(path, FileAccess::Public, |mut writer| {
             (FormatVersion::V1, &self.proof, &self.state.log).serialize(&mut writer)?;
-            self.state.tree.write_snapshot(writer)
-        })
+            tree.write_snapshot_as(SnapshotForm::Delta, writer)
+        })?;
+        cold_store.release_other_files(&tree)
     }
 
     /// Checks the state against the header, but not the header's certificate.
-    pub fn load(path: &Path) -> io::Result<Self> {
+    pub fn load(path: &Path, cold_store: &ColdStore) -> io::Result<Self> {
         let mut reader = BufReader::with_capacity(1 << 20, File::open(path)?);
         let preamble = Preamble::read(&mut reader)?;
-        let tree = Tree::read_snapshot(reader).map_err(io::Error::other)?;
+        let tree =
+            cold_store.create_tree().read_related_snapshot(reader).map_err(io::Error::other)?;
         preamble.check_tree_root(tree.compute_root())?;
         Ok(preamble.attach_tree(tree))
     }
@@ -59,9 +63,21 @@ impl Preamble {
         preamble.check_tree_root(preamble.proof.parent_state.tree_root).map(|()| preamble)
     }
 
+    /// Returns the snapshot as a peer reads it. `reader` has the tree that follows this preamble.
+    pub fn export_snapshot(
+        self,
+        reader: impl Read + Send + 'static,
+        cold_store: &ColdStore,
+    ) -> io::Result<Box<dyn Read + Send>> {
+        let tree = cold_store.export_snapshot(reader).map_err(io::Error::other)?;
+        Ok(Box::new(Cursor::new(encode(&(FormatVersion::V1, self.proof, self.log))).chain(tree)))
+    }
+
     /// Verifies each chunk of a peer's tree as it arrives.
-    pub fn receive_tree(self, reader: impl Read) -> io::Result<Snapshot> {
-        let tree = Tree::receive_snapshot(reader, self.proof.parent_state.tree_root);
+    pub fn receive_tree(self, reader: impl Read, cold_store: &ColdStore) -> io::Result<Snapshot> {
+        let tree = cold_store
+            .create_tree()
+            .receive_related_snapshot(reader, self.proof.parent_state.tree_root);
         Ok(self.attach_tree(tree.map_err(io::Error::other)?))
     }
 

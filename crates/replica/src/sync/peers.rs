@@ -29,8 +29,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A read timeout would count the upload, so an upload has only this one.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
-/// About 70,000,000 accounts.
-const MAX_STREAM_BYTES: usize = 4_000_000_000;
+/// About 10,000,000,000 records. Each chunk of a snapshot is verified as it arrives.
+const MAX_STREAM_BYTES: usize = 1 << 40;
 const MAX_QUEUED_CHUNKS: usize = 16;
 const MIN_BYTES_PER_SECOND: usize = 1_000_000;
 const CARRYOVER_TIMEOUT: Duration = Duration::from_secs(20);

@@ -1,7 +1,7 @@
 //! Serves the log to other replicas.
 
 use std::fs::File;
-use std::io::{BufReader, Seek};
+use std::io::{BufReader, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,6 @@ use axum::{Extension, Router};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use tokio::sync::Semaphore;
-use tokio_util::io::ReaderStream;
 use tovana_api::server::Query;
 use tovana_api::{ApiError, ErrorCode};
 use tovana_http_server::BodyOverhead;
@@ -37,6 +36,7 @@ const MAX_TIP_SEGMENTS: u64 = 64;
 /// Each download holds an open file. The server's byte budget thus limits them to 128, and closes
 /// those of the source that has the most. A limit on their number would let one client take all.
 const SNAPSHOT_OVERHEAD: BodyOverhead = BodyOverhead(4 << 20);
+const SNAPSHOT_CHUNK_BYTES: u64 = 256 * 1024;
 
 pub fn build_sync_router() -> Router<Replica> {
     Router::new()
@@ -158,13 +158,22 @@ async fn send_snapshot(
     let permit = TIP_PERMITS.acquire().await;
     let open = move || {
         let _permit = permit;
-        let mut file = File::open(&replica.chain.snapshots.path).ok()?;
-        let header = Preamble::read(BufReader::new(&file)).ok()?.proof.certified.header;
-        file.rewind().ok()?;
-        (header.byte_count >= query.min_byte_count).then_some(file)
+        let mut file = BufReader::new(File::open(&replica.chain.snapshots.path).ok()?);
+        let preamble = Preamble::read(&mut file).ok()?;
+        let is_ahead = preamble.proof.certified.header.byte_count >= query.min_byte_count;
+        is_ahead.then(|| preamble.export_snapshot(file, &replica.chain.executor.cold_store).ok())?
     };
-    let Some(file) = run_blocking(open).await else { return ().into_response() };
-    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 * 1024);
+    let Some(reader) = run_blocking(open).await else { return ().into_response() };
+    let read_chunk = async |mut reader: Box<dyn Read + Send>| {
+        let permit = READ_PERMITS.acquire().await;
+        let read = move || {
+            let (_permit, mut chunk) = (permit, Vec::new());
+            reader.by_ref().take(SNAPSHOT_CHUNK_BYTES).read_to_end(&mut chunk)?;
+            Ok::<_, std::io::Error>((!chunk.is_empty()).then_some((chunk, reader)))
+        };
+        run_blocking(read).await
+    };
+    let chunks = futures::stream::try_unfold(reader, read_chunk);
     (Extension(SNAPSHOT_OVERHEAD), Body::from_stream(chunks)).into_response()
 }
 

@@ -100,7 +100,8 @@ fn read_snapshot(
     verify_certificates([certified], &chain.network_id, &cursor.committee)?;
     cursor.height = SideHeight(certified.header.height.0.saturating_sub(1));
     cursor.log = preamble.log.clone();
-    let snapshot = preamble.receive_tree(reader).map_err(SyncError::Snapshot)?;
+    let snapshot =
+        preamble.receive_tree(reader, &chain.executor.cold_store).map_err(SyncError::Snapshot)?;
     check_network(&snapshot.state.tree, &chain.network_id).map_err(SyncError::Snapshot)?;
     Ok(Some(Jump { snapshot, cursor, committee_changes }))
 }

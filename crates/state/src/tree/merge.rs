@@ -55,7 +55,10 @@ impl Add for Counts {
 impl Counts {
     pub fn from_items(items: &[Item]) -> Self {
         let resident = items.iter().filter_map(Item::get_resident).count() as i64;
-        Self { resident, cold: items.iter().map(Item::count_entries).sum::<u64>() as i64 - resident }
+        Self {
+            resident,
+            cold: items.iter().map(Item::count_entries).sum::<u64>() as i64 - resident,
+        }
     }
 }
 
@@ -117,14 +120,20 @@ impl Merge<'_> {
                     return Counts::default();
                 }
                 let prefix = Prefix::new(first_key, depth);
-                let (rebuilt, change) = self.rebuild_bucket(bucket, &writes[applied_count..], prefix);
+                let (rebuilt, change) =
+                    self.rebuild_bucket(bucket, &writes[applied_count..], prefix);
                 subtree.content = rebuilt.content;
                 change
             }
         }
     }
 
-    fn rebuild_bucket(&self, bucket: &Bucket, writes: &[Write], prefix: Prefix) -> (Subtree, Counts) {
+    fn rebuild_bucket(
+        &self,
+        bucket: &Bucket,
+        writes: &[Write],
+        prefix: Prefix,
+    ) -> (Subtree, Counts) {
         if bucket.get_shape().is_none() && self.mode != Mode::Eviction {
             let merged = bucket.merge_entries(writes);
             let resident = merged.len() as i64 - bucket.len() as i64;
@@ -133,7 +142,8 @@ impl Merge<'_> {
         let items = bucket.list_items(prefix);
         let old = Counts::from_items(&items);
         let merged = self.merge_items(items, writes);
-        let change = Counts::from_items(&merged) + Counts { resident: -old.resident, cold: -old.cold };
+        let change =
+            Counts::from_items(&merged) + Counts { resident: -old.resident, cold: -old.cold };
         (Subtree::from_items(&merged, prefix), change)
     }
 
@@ -143,7 +153,8 @@ impl Merge<'_> {
         remaining.reverse();
         for (key, value) in writes {
             let mut previous = None;
-            while let Some(item) = remaining.pop_if(|it| to_sort_key(it.get_start()) <= to_sort_key(key))
+            while let Some(item) =
+                remaining.pop_if(|it| to_sort_key(it.get_start()) <= to_sort_key(key))
             {
                 match item {
                     Item::Resident(entry) if entry.key == *key => previous = Some(entry),
@@ -153,7 +164,8 @@ impl Merge<'_> {
                             remaining.push(item);
                             break;
                         }
-                        remaining.extend(self.cold.open_stub(&stub).into_iter().rev().map(|it| it.1));
+                        remaining
+                            .extend(self.cold.open_stub(&stub).into_iter().rev().map(|it| it.1));
                     }
                     item => merged.push(item),
                 }

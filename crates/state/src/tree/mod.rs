@@ -29,11 +29,11 @@ pub use self::cold::{ColdError, ColdPolicy, ColdStore, catch_cold_error};
 pub use self::entry::Entry;
 use self::entry::Value;
 use self::merge::{Counts, Merge, Mode, Write};
-use self::prefix::Prefix;
-use self::walk::{Node, NodeKind};
 pub use self::overlay::Overlay;
+use self::prefix::Prefix;
 pub use self::snapshot::{MAX_VALUE_BYTES, SnapshotError, SnapshotForm};
 use self::subtree::{Content, Subtree};
+use self::walk::{Node, NodeKind};
 use crate::node::get_side;
 use crate::proof::Leaf;
 use crate::{Key, MAX_INLINE_BYTES, PreimageMap, Proof, ReadStore, Store};
@@ -227,9 +227,6 @@ impl Default for Tree {
 
 impl fmt::Debug for Tree {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_struct("Tree")
-            .field("entry_count", &self.len())
-            .finish_non_exhaustive()
+        formatter.debug_struct("Tree").field("entry_count", &self.len()).finish_non_exhaustive()
     }
 }

@@ -72,7 +72,8 @@ impl<'a> Shape<'a> {
     }
 
     pub fn count_cold_entries(&self) -> u64 {
-        let counts = (0..self.node_count).map(|index| self.get_tag(index).saturating_sub(BRANCH_TAG));
+        let counts =
+            (0..self.node_count).map(|index| self.get_tag(index).saturating_sub(BRANCH_TAG));
         counts.map(u64::from).sum()
     }
 

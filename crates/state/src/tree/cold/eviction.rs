@@ -54,7 +54,11 @@ impl Tree {
                 entries.iter().try_for_each(|entry| writer.append_entry(entry, 1))?;
             }
             lineage.finish_generation(writer)?;
-            self.cold = ColdView { lineage: Some(Arc::clone(&lineage)), generation: 1, removed: Arc::default() };
+            self.cold = ColdView {
+                lineage: Some(Arc::clone(&lineage)),
+                generation: 1,
+                removed: Arc::default(),
+            };
         }
         lineage.store.retain_lineage(&lineage)
     }
@@ -111,7 +115,8 @@ impl Tree {
             return Ok(());
         }
         if lineage.is_retained.load(Ordering::Relaxed)
- || self.cold.generation != lineage.get_last_generation() {
+            || self.cold.generation != lineage.get_last_generation()
+        {
             let parent = (Arc::clone(&lineage), self.cold.generation);
             self.cold.lineage = Some(lineage.store.create_lineage(Some(parent)));
         }
@@ -162,7 +167,8 @@ impl Tree {
             records.extend(cold.map(|(key, value)| (*key, Some(value.clone()))));
         }
         let find_entry = |key| Some((key, Some(self.root.find_value(&key, 0)?.clone())));
-        records.extend((store.get_policy().list_cold_keys)(self).into_iter().filter_map(find_entry));
+        records
+            .extend((store.get_policy().list_cold_keys)(self).into_iter().filter_map(find_entry));
         records.extend(self.cold.removed.iter().map(|key| (*key, None)));
         // The sort is stable, so a key that was removed and set again keeps its value.
         records.sort_by_key(|(key, _)| to_sort_key(key));
@@ -174,7 +180,8 @@ impl Tree {
 fn write_generation(lineage: &Lineage, records: &[Write]) -> io::Result<()> {
     let (generation, mut writer) = (lineage.get_last_generation() + 1, lineage.begin_generation()?);
     for (key, value) in records {
-        let mut append = |value: Option<&[u8]>| writer.append(Record { key: *key, generation, value });
+        let mut append =
+            |value: Option<&[u8]>| writer.append(Record { key: *key, generation, value });
         match value {
             Some(value) => value.read(|bytes| append(Some(bytes)))?,
             None => append(None)?,

@@ -48,7 +48,16 @@ impl Lineage {
     ) -> Self {
         let (is_retained, eviction_lock, last_baseline, merge_lock) = Default::default();
         let runs = RwLock::new(runs.into());
-        Self { store: store.clone(), id, parent, runs, is_retained, eviction_lock, last_baseline, merge_lock }
+        Self {
+            store: store.clone(),
+            id,
+            parent,
+            runs,
+            is_retained,
+            eviction_lock,
+            last_baseline,
+            merge_lock,
+        }
     }
 
     pub fn list_runs(&self) -> Arc<[Arc<Run>]> {

@@ -13,10 +13,10 @@ mod view;
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::format;
+use alloc::string::String;
 use alloc::sync::{Arc, Weak};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
-use core::fmt::Display;
 use core::sync::atomic::Ordering;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -37,8 +37,8 @@ type Generation = u32;
 /// An empty file with this suffix keeps the runs of a lineage that no tree uses, for its snapshots.
 const MARKER_SUFFIX: &str = ".retained";
 
-/// A cold record could not be read. The store has then set its file aside, so that the snapshots
-/// that need it are not loaded again.
+/// A cold record could not be read. If its file is corrupt, the store has set it aside, so that
+/// the snapshots that need it are not loaded again.
 ///
 /// The methods of [`ReadStore`](crate::ReadStore) and [`Store`](crate::Store) return no errors, so
 /// they unwind with this one, as do proofs and the merge of an [`Overlay`](crate::Overlay).
@@ -106,8 +106,7 @@ impl ColdStore {
     /// Creates `directory` when it first writes. Deletes the files that a kill left unfinished.
     pub fn open(directory: PathBuf, policy: ColdPolicy) -> io::Result<Self> {
         remove_unfinished_files(&directory)?;
-        let (mirror_directory, lineages, scrubbed_page_count, failure) =
-            Default::default();
+        let (mirror_directory, lineages, scrubbed_page_count, failure) = Default::default();
         Ok(Self(Arc::new(Shared {
             directory,
             mirror_directory,
@@ -176,19 +175,26 @@ impl ColdStore {
         lineage
     }
 
-    /// Opens the longest sequence of generations that the files hold, and deletes the other files.
-    fn open_lineage(&self, lineage_id: u64) -> io::Result<Arc<Lineage>> {
+    /// Opens the longest sequence of generations that intact files hold, and deletes the other files.
+    /// The mirror is read only if that sequence has a gap, or ends before `min_generation`.
+    fn open_lineage(
+        &self,
+        lineage_id: u64,
+        min_generation: Generation,
+    ) -> io::Result<Arc<Lineage>> {
         let mut lineages = self.0.lineages.lock();
         if let Some(lineage) = lineages.get(&lineage_id).and_then(Weak::upgrade) {
             return Ok(lineage);
         }
-        let mut runs = Vec::new();
-        self.extend_runs(lineage_id, &mut runs)?;
+        let runs = self.open_runs(lineage_id, min_generation)?;
         let local_ids = list_run_ids(&self.0.directory)?;
         let is_unused = |id: &&RunId| {
             id.lineage_id == lineage_id && runs.iter().all(|run| run.get_id() != **id)
         };
-        local_ids.iter().filter(is_unused).try_for_each(|id| fs::remove_file(self.get_path(*id)))?;
+        local_ids
+            .iter()
+            .filter(is_unused)
+            .try_for_each(|id| fs::remove_file(self.get_path(*id)))?;
         let lineage = Arc::new(Lineage::new(self, lineage_id, None, runs));
         self.retain_lineage(&lineage)?;
         lineages.insert(lineage_id, Arc::downgrade(&lineage));
@@ -196,32 +202,42 @@ impl ColdStore {
     }
 
     /// A kill during a merge leaves its inputs beside its output, which comes first.
-    fn extend_runs(&self, lineage_id: u64, runs: &mut Vec<Arc<Run>>) -> io::Result<()> {
+    fn open_runs(&self, lineage_id: u64, min_generation: Generation) -> io::Result<Vec<Arc<Run>>> {
         let list_ids = |directory: &Path| {
             let mut ids = list_run_ids(directory)?;
             ids.retain(|id| id.lineage_id == lineage_id);
             ids.sort_by_key(|id| (id.first, Reverse(id.last)));
             Ok::<_, io::Error>(ids)
         };
-        let local_ids = list_ids(&self.0.directory)?;
+        let (local_ids, mut runs) = (list_ids(&self.0.directory)?, Vec::<Arc<Run>>::new());
+        let end = local_ids.iter().map(|id| id.last).fold(min_generation, Generation::max);
         loop {
             let first = runs.last().map_or(1, |run| run.get_id().last + 1);
-            let open_local = |id: &RunId| {
-                let path = self.get_path(*id);
-                (Run::open(self, *id))
-                    .inspect_err(|error| tracing::warn!("skipping {}: {error}", path.display()))
-                    .ok()
-            };
-            let mut run = local_ids.iter().filter(|id| id.first == first).find_map(open_local);
-            // An unresponsive mirror must not delay a start that does not need it.
-            let is_complete = !local_ids.is_empty() && local_ids.iter().all(|id| id.last < first);
-            if let (None, false, Some(mirror)) = (&run, is_complete, self.0.mirror_directory.get()) {
-                let ids = list_ids(mirror).unwrap_or_default();
-                let mut candidates = ids.iter().filter(|id| id.first == first);
-                run = candidates.find_map(|id| self.restore_run(*id).ok().and_then(|()| open_local(id)));
+            let is_next = |id: &&RunId| id.first == first;
+            let mut run =
+                local_ids.iter().filter(is_next).find_map(|id| self.open_run(*id).transpose());
+            if let (None, true, Some(mirror)) = (&run, first <= end, self.0.mirror_directory.get())
+            {
+                let open_copy =
+                    |id: &RunId| self.restore_run(*id).and_then(|()| self.open_run(*id));
+                run = list_ids(mirror)?
+                    .iter()
+                    .filter(is_next)
+                    .find_map(|id| open_copy(id).transpose());
             }
-            let Some(run) = run else { return Ok(()) };
-            runs.push(Arc::new(run));
+            let Some(run) = run else { return Ok(runs) };
+            runs.push(Arc::new(run?));
+        }
+    }
+
+    /// Returns `None` if the file is corrupt. Any other error may pass, so it must delete nothing.
+    fn open_run(&self, id: RunId) -> io::Result<Option<Run>> {
+        match Run::open(self, id) {
+            Err(error) if is_corruption(&error) => {
+                tracing::warn!("skipping {}: {error}", self.get_path(id).display());
+                Ok(None)
+            }
+            result => result.map(Some),
         }
     }
 
@@ -232,13 +248,16 @@ impl ColdStore {
         run::persist_file(file, self.get_path(id)).map(drop)
     }
 
-    /// Sets aside a run that has no intact copy of a page.
-    fn discard_run(&self, id: RunId, cause: &dyn Display) -> ColdError {
-        let path = self.get_path(id);
-        let error = ColdError(format!("{}: {cause}", path.display()).into());
-        for path in [Some(path), self.get_mirror_path(id)].into_iter().flatten() {
+    /// Records a failed read, and sets `corrupt_paths` aside.
+    fn report_failure(
+        &self,
+        cause: String,
+        corrupt_paths: impl Iterator<Item = PathBuf>,
+    ) -> ColdError {
+        for path in corrupt_paths {
             fs::rename(&path, path.with_extension("corrupt")).ok();
         }
+        let error = ColdError(cause.into());
         if self.0.failure.set(error.clone()).is_ok() {
             tracing::error!("{error}");
         }
@@ -247,11 +266,22 @@ impl ColdStore {
 
     /// Sets aside a lineage whose intact records under `prefix` do not have the expected digest.
     fn discard_lineage(&self, lineage: &Lineage, prefix: &Prefix) -> ColdError {
-        let cause = format!("the records at {} have a wrong digest", prefix.start);
+        let directory = self.get_directory().display();
+        let cause =
+            format!("{directory}: the records from key {} on have a wrong digest", prefix.start);
         let runs = lineage.list_visible_runs(Generation::MAX);
-        let errors: Vec<_> = runs.iter().map(|it| self.discard_run(it.0.get_id(), &cause)).collect();
-        errors.into_iter().next().unwrap_or_else(|| ColdError(cause.into()))
+        let ids = runs.iter().map(|(run, _)| run.get_id());
+        let paths = ids.flat_map(|id| [Some(self.get_path(id)), self.get_mirror_path(id)]);
+        self.report_failure(cause, paths.flatten())
     }
+}
+
+/// Whether a file has the wrong content, as opposed to a failure of the device or the process.
+fn is_corruption(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::InvalidData | ErrorKind::InvalidInput | ErrorKind::UnexpectedEof
+    )
 }
 
 fn list_file_names(directory: &Path) -> io::Result<Vec<std::ffi::OsString>> {

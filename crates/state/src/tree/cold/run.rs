@@ -21,9 +21,9 @@ use tempfile::NamedTempFile;
 use tovana_protocol::{Digest, FormatVersion};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::{ColdError, ColdStore, Generation};
-use crate::{Entry, Key};
+use super::{ColdError, ColdStore, Generation, is_corruption};
 use crate::tree::prefix::Prefix;
+use crate::{Entry, Key};
 
 /// A page of payment records has 4 kB, and its filter then has 0.7% of false positives.
 const RECORDS_PER_PAGE: usize = 48;
@@ -112,7 +112,10 @@ impl Run {
         reader.seek(SeekFrom::Start(offset))?;
         let mut index = Index::deserialize_reader(&mut reader)?;
         if index.compute_checksum() != checksum || index.id != id {
-            return Err(io::Error::other("its index has a wrong checksum"));
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "its index has a wrong checksum",
+            ));
         }
         index.pages.shrink_to_fit();
         Ok(Self { store: store.clone(), file, index, needs_repair: AtomicBool::new(false) })
@@ -161,15 +164,25 @@ impl Run {
 
     /// Returns the verified bytes of `pages`, from the mirror if the local file fails.
     pub fn read_pages(&self, pages: Range<usize>) -> Result<Vec<u8>, ColdError> {
-        self.read_copy(&self.file, pages.clone()).or_else(|error| {
-            let bytes = self.read_mirror(pages).and_then(Result::ok);
-            let bytes = bytes.ok_or_else(|| self.store.discard_run(self.get_id(), &error))?;
-            if !self.needs_repair.swap(true, Ordering::Relaxed) {
-                let path = self.store.get_path(self.get_id());
-                tracing::warn!("reading the mirror's copy of {}: {error}", path.display());
+        let error = match self.read_copy(&self.file, pages.clone()) {
+            Err(error) => error,
+            Ok(bytes) => return Ok(bytes),
+        };
+        let path = self.store.get_path(self.get_id());
+        let is_mirror_corrupt = match self.read_mirror(pages) {
+            Some(Ok(bytes)) => {
+                if !self.needs_repair.swap(true, Ordering::Relaxed) {
+                    tracing::warn!("reading the mirror's copy of {}: {error}", path.display());
+                }
+                return Ok(bytes);
             }
-            Ok(bytes)
-        })
+            Some(Err(error)) => is_corruption(&error),
+            None => false,
+        };
+        let cause = format!("{}: {error}", path.display());
+        let mirror_path = self.store.get_mirror_path(self.get_id()).filter(|_| is_mirror_corrupt);
+        let paths = is_corruption(&error).then_some(path).into_iter().chain(mirror_path);
+        Err(self.store.report_failure(cause, paths))
     }
 
     /// Returns `None` if the mirror has no copy.
@@ -186,7 +199,8 @@ impl Run {
             let [from, to] =
                 [page_index, page_index + 1].map(|index| (self.get_offset(index) - start) as usize);
             if xxh3_64(&bytes[from..to]) != self.index.pages[page_index].checksum {
-                return Err(io::Error::other(format!("page {page_index} has a wrong checksum")));
+                let message = format!("page {page_index} has a wrong checksum");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
         }
         Ok(bytes)
@@ -197,7 +211,8 @@ impl Run {
         let offset = self.get_offset(pages.start);
         #[cfg(target_os = "linux")]
         if let Some(length) = core::num::NonZero::new(self.get_offset(pages.end) - offset) {
-            rustix::fs::fadvise(&self.file, offset, Some(length), rustix::fs::Advice::WillNeed).ok();
+            rustix::fs::fadvise(&self.file, offset, Some(length), rustix::fs::Advice::WillNeed)
+                .ok();
         }
     }
 
@@ -237,7 +252,8 @@ impl RunWriter {
             self.page_starts.push(start);
         }
         (self.record_count, self.last_start) = (self.record_count + 1, start);
-        list_filter_bits(&key, self.filter_seed).for_each(|(word, mask)| self.page.filter[word] |= mask);
+        list_filter_bits(&key, self.filter_seed)
+            .for_each(|(word, mask)| self.page.filter[word] |= mask);
         let length = value.map_or(REMOVAL_LENGTH, |value| value.len() as u16);
         for field in [&key.0[..], &generation.to_le_bytes(), &length.to_le_bytes()] {
             self.page_bytes.extend_from_slice(field);
@@ -247,7 +263,9 @@ impl RunWriter {
     }
 
     pub fn append_entry(&mut self, entry: &Entry, generation: Generation) -> io::Result<()> {
-        entry.value.read(|value| self.append(Record { key: entry.key, generation, value: Some(value) }))
+        entry
+            .value
+            .read(|value| self.append(Record { key: entry.key, generation, value: Some(value) }))
     }
 
     fn finish_page(&mut self) -> io::Result<()> {
@@ -262,7 +280,12 @@ impl RunWriter {
     }
 
     /// Syncs the file, and only then gives it its name.
-    pub(super) fn finish(mut self, store: &ColdStore, id: RunId, tags: Vec<u64>) -> io::Result<Run> {
+    pub(super) fn finish(
+        mut self,
+        store: &ColdStore,
+        id: RunId,
+        tags: Vec<u64>,
+    ) -> io::Result<Run> {
         if self.record_count > 0 {
             self.finish_page()?;
         }

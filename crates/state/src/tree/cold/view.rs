@@ -52,7 +52,7 @@ impl ColdView {
 
     pub fn open(store: &ColdStore, reference: ViewReference) -> io::Result<Self> {
         let ViewReference { lineage_id, generation, tag, removed } = reference;
-        let lineage = store.open_lineage(lineage_id)?;
+        let lineage = store.open_lineage(lineage_id, generation)?;
         if lineage.compute_tag(generation) != Some(tag) {
             return Err(io::Error::other(format!(
                 "{} lacks generation {generation} of the cold records {lineage_id:016x}",
@@ -116,7 +116,8 @@ impl ColdView {
         let lineage = self.get_records().filter(|_| !self.removed.contains(key))?;
         lineage.find_in_runs(self.generation, &mut |run, generation| {
             let bytes = run.read_pages(run.find_page(key)?).unwrap_or_else(|error| error.raise());
-            let is_visible = |record: &Record| record.key == *key && record.generation <= generation;
+            let is_visible =
+                |record: &Record| record.key == *key && record.generation <= generation;
             parse_records(&bytes).find(is_visible).map(|record| record.value.map(<[u8]>::to_vec))
         })?
     }

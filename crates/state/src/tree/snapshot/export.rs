@@ -33,7 +33,8 @@ impl ColdStore {
         if version != DELTA_VERSION {
             return Ok(Box::new(Cursor::new(encode_header(version, root)).chain(reader)));
         }
-        let (cold, output) = (read_view(&mut reader, self)?, Cursor::new(encode_header(VERSION, root)));
+        let (cold, output) =
+            (read_view(&mut reader, self)?, Cursor::new(encode_header(VERSION, root)));
         Ok(Box::new(Export { reader, cold, unread: vec![(Prefix::ROOT, root)], output }))
     }
 }
@@ -46,7 +47,8 @@ impl<R: Read> Export<R> {
             None => {}
             Some(StoredNode::Branch(digests)) => write_branch(&mut bytes, digests)?,
             Some(StoredNode::Chunk(chunk)) => {
-                let VerifiedChunk { subtree, counts, .. } = chunk.verify(&Tree::default(), &self.cold, None)?;
+                let VerifiedChunk { subtree, counts, .. } =
+                    chunk.verify(&Tree::default(), &self.cold, None)?;
                 let add_parent = |child, depth| {
                     let mut children = [child, Subtree::build(&[], depth + 1)];
                     children.rotate_left(get_side(&chunk.prefix.start, depth));

@@ -100,7 +100,10 @@ pub(super) fn read_header(reader: &mut impl Read) -> Result<(u8, Digest), Snapsh
     Ok((version, Digest(read_array(reader)?)))
 }
 
-pub(super) fn read_view(reader: &mut impl Read, store: &ColdStore) -> Result<ColdView, SnapshotError> {
+pub(super) fn read_view(
+    reader: &mut impl Read,
+    store: &ColdStore,
+) -> Result<ColdView, SnapshotError> {
     let reference = borsh::from_slice(verify_checksum(&read_unbounded(reader)?)?)?;
     Ok(ColdView::open(store, reference)?)
 }
@@ -122,7 +125,8 @@ fn read_nodes(
         }
         let store = cold.get_store().filter(|_| spill.is_some());
         let chunks = read_batch(&mut reader, &mut unread, is_delta)?;
-        let verified: Vec<_> = chunks.par_iter().map(|it| it.verify(related, &cold, store)).collect();
+        let verified: Vec<_> =
+            chunks.par_iter().map(|it| it.verify(related, &cold, store)).collect();
         for (chunk, result) in chunks.iter().zip(verified) {
             let VerifiedChunk { mut subtree, counts: chunk_counts, spilled } = result?;
             let mut prefix = chunk.prefix;
@@ -286,7 +290,7 @@ fn read_unbounded(reader: &mut impl Read) -> io::Result<Vec<u8>> {
     let length = u32::from_le_bytes(read_array(reader)?);
     let mut bytes = Vec::with_capacity(MAX_CHUNK_BYTES.min(length as usize));
     reader.take(length.into()).read_to_end(&mut bytes)?;
-    Ok(bytes)
+    (bytes.len() == length as usize).then_some(bytes).ok_or(io::ErrorKind::UnexpectedEof.into())
 }
 
 fn read_array<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {

@@ -26,7 +26,8 @@ impl Tree {
     }
 
     pub fn write_snapshot_as(&self, form: SnapshotForm, mut writer: impl Write) -> io::Result<()> {
-        let reference = (form != SnapshotForm::Portable).then(|| self.cold.to_reference()).flatten();
+        let reference =
+            (form != SnapshotForm::Portable).then(|| self.cold.to_reference()).flatten();
         let version = if reference.is_some() { DELTA_VERSION } else { VERSION };
         writer.write_all(&encode_header(version, self.compute_root()))?;
         let Some(reference) = reference else {
@@ -40,7 +41,12 @@ impl Tree {
     }
 
     /// Writes the materialized node of `prefix`, which has all entries of the tree.
-    pub(super) fn write_chunks(&self, prefix: Prefix, has_cold_entries: bool, mut writer: impl Write) -> io::Result<()> {
+    pub(super) fn write_chunks(
+        &self,
+        prefix: Prefix,
+        has_cold_entries: bool,
+        mut writer: impl Write,
+    ) -> io::Result<()> {
         let chunk_depth = prefix.depth + compute_chunk_depth(self.len());
         let (mut stack, mut chunk) = (alloc::vec![Node::new(self, prefix)], Vec::new());
         while let Some(node) = stack.pop() {
@@ -75,7 +81,10 @@ impl Tree {
         let (mut stack, mut bytes) = (alloc::vec![(&self.root, 0)], Vec::new());
         while let Some((subtree, depth)) = stack.pop() {
             if let (Content::Branch(children), true) = (&subtree.content, depth < chunk_depth) {
-                write_branch(&mut writer, children.each_ref().map(|it| it.compute_digest(depth + 1)))?;
+                write_branch(
+                    &mut writer,
+                    children.each_ref().map(|it| it.compute_digest(depth + 1)),
+                )?;
                 stack.extend(children.iter().rev().map(|child| (child, depth + 1)));
             } else {
                 bytes.clear();
