@@ -9,11 +9,12 @@ use tovana_archive::Archive;
 use tovana_chain::HALT_EVIDENCE_FILE;
 use tovana_guard::Guard;
 use tovana_protocol::{Action, Receipt, Role, SignedAction};
+use tovana_replica::GenesisLoader;
 use tovana_transport::peer::Peers;
 
 use crate::checkpoint::seal::SealStatus;
 use crate::deposit::Deposits;
-use crate::genesis::{build_genesis_loader, read_balances_file};
+use crate::genesis::read_balances_file;
 use crate::link::log_copy::LogCopier;
 use crate::link::messages::GetNonce;
 use crate::replica_process::get_follower_directory;
@@ -33,12 +34,10 @@ pub struct Context {
 }
 
 impl Context {
-    pub(crate) async fn open(config: &Config) -> anyhow::Result<Self> {
+    pub(crate) async fn open(config: &Config, load_genesis: GenesisLoader) -> anyhow::Result<Self> {
         let Config { network, data_directory, balances_file, .. } = config;
         // A dispute about the first heights may need this file later.
         block_in_place(|| read_balances_file(balances_file, &network.genesis.allocation))?;
-        let load_genesis =
-            build_genesis_loader(network.genesis.clone().into(), balances_file.clone());
         let replica = ReplicaHandle::default();
         let source = Arc::new(replica.clone());
         let guard =

@@ -210,8 +210,8 @@ pub(crate) fn read_balances_file(
     Ok(Some(bytes))
 }
 
-pub(crate) fn build_genesis_loader(genesis: Arc<Genesis>, balances_file: PathBuf) -> GenesisLoader {
-    Arc::new(move || {
+pub fn build_genesis_loader(genesis: Arc<Genesis>, balances_file: PathBuf) -> GenesisLoader {
+    Arc::new(move |_| {
         build_state(&genesis, &balances_file)
             .map_err(|error| io::Error::other(format!("{error:#}")))
     })

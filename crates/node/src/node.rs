@@ -9,8 +9,10 @@ use axum::Router;
 use tokio::net::TcpListener;
 use tokio::task::{JoinSet, block_in_place};
 use tovana_api::server::finish_router;
+use tovana_replica::GenesisLoader;
 use tovana_transport::{ServerLimits, serve_router};
 
+use crate::genesis::build_genesis_loader;
 use crate::link::Supervisor;
 use crate::{Config, Context, ReplicaConfig, Service, admin, services};
 
@@ -33,8 +35,20 @@ enum Ending {
 
 impl Node {
     /// Recovers the guard's state from disk. Its services and the replica start in [`Node::run`].
-    pub async fn open(mut config: Config) -> anyhow::Result<Self> {
-        let context = Context::open(&config).await?;
+    pub async fn open(config: Config) -> anyhow::Result<Self> {
+        let load_genesis = build_genesis_loader(
+            config.network.genesis.clone().into(),
+            config.balances_file.clone(),
+        );
+        Self::open_with_genesis(config, load_genesis).await
+    }
+
+    /// Only tests replace the genesis state. The [replica](crate::ReplicaProcess) needs the same one.
+    pub async fn open_with_genesis(
+        mut config: Config,
+        load_genesis: GenesisLoader,
+    ) -> anyhow::Result<Self> {
+        let context = Context::open(&config, load_genesis).await?;
         // The guard knows of upgrades that the network file does not.
         config.network.clone_from(&context.network);
         let admin_listener = match config.admin_listen {

@@ -50,7 +50,7 @@ impl ColdStores {
     }
 
     /// Returns an empty ledger and empty records, for the snapshots that are related to them.
-    pub(crate) fn create_trees(&self) -> [Tree; 2] {
+    pub fn create_trees(&self) -> [Tree; 2] {
         self.0
             .as_ref()
             .map(|stores| stores.each_ref().map(ColdStore::create_tree))

@@ -23,8 +23,9 @@ pub type SettledLedger = Arc<dyn Fn(BaseHeight) -> BoxFuture<'static, Tree> + Se
 pub type SettledSegments =
     Arc<dyn Fn(Digest, Range<u64>) -> BoxFuture<'static, Vec<Segment>> + Send + Sync>;
 
-/// Builds the state that `write_genesis_state` produces. It may block.
-pub type GenesisLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;
+/// Builds the state that `write_genesis_state` produces. It may block. Its argument is an empty
+/// tree with the node's cold store, for a test that reads a larger state from a snapshot.
+pub type GenesisLoader = Arc<dyn Fn(&Tree) -> std::io::Result<Tree> + Send + Sync>;
 
 pub struct Config {
     pub genesis: Arc<Genesis>,

@@ -25,7 +25,7 @@ use crate::side_chain::LedgerSummary;
 use crate::store::create_disk;
 use crate::{Config, Metrics};
 
-pub type GenesisLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;
+pub type GenesisLoader = Arc<dyn Fn(&Tree) -> std::io::Result<Tree> + Send + Sync>;
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REPLAY_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -97,9 +97,6 @@ impl SettlementHandle {
         base: &Follower,
         store: &Store,
     ) -> anyhow::Result<Self> {
-        let genesis = config.network.genesis.clone();
-        let load_genesis =
-            Box::new(move || Ok(State::from_genesis(&genesis, load_genesis_ledger()?)));
         let network_id = config.network.genesis.compute_network_id();
         let archive = Archive::open(
             &config.archive,
@@ -111,6 +108,11 @@ impl SettlementHandle {
         let inputs = Arc::new(NodeArchive::new(base.clone(), data.clone()));
         let files = create_disk(&config.data_directory.join("settlement"))?;
         let cold_stores = ColdStores::open(files.get_root(), store.get_mirror_root())?;
+        let (genesis, [empty_ledger, _]) =
+            (config.network.genesis.clone(), cold_stores.create_trees());
+        let load_genesis = Box::new(move || {
+            Ok(State::from_genesis(&genesis, load_genesis_ledger(&empty_ledger)?))
+        });
         let disk = Arc::new(SettlementDisk::new(files, archive));
         let history = Arc::new(History::open(disk.clone(), inputs, load_genesis, cold_stores)?);
         Ok(Self {

@@ -112,9 +112,9 @@ impl Network {
 
     pub fn open_history(&self, disk: &MemoryDisk) -> Result<Arc<History>, HistoryError> {
         let state = self.genesis_state.clone();
-        let (archive, load_genesis, ColdStores::default()) =
-            (self.archive.clone(), Box::new(move || Ok(state.clone())));
-        let history = History::open(Arc::new(disk.clone()), archive, load_genesis)?;
+        let (archive, load_genesis) = (self.archive.clone(), Box::new(move || Ok(state.clone())));
+        let history =
+            History::open(Arc::new(disk.clone()), archive, load_genesis, ColdStores::default())?;
         Ok(Arc::new(history.with_snapshot_interval(SNAPSHOT_INTERVAL_STEPS)))
     }
 

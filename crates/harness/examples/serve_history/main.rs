@@ -91,7 +91,7 @@ async fn main() -> anyhow::Result<()> {
     let transfer_count = transfer_count.parse().context("invalid TRANSFER_COUNT")?;
     let config = build_config(Path::new(directory))?.build_replica_config();
     let (peers, network) = (watch::Sender::default(), &config.network);
-    let (_, replica) = open_replica(&config, peers.subscribe(), None).await?;
+    let (_, replica) = open_replica(&config, peers.subscribe(), None, None).await?;
     replica.stop().await;
     let producer = Producer::new(network, &replica)?;
 

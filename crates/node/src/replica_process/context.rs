@@ -18,7 +18,7 @@ use tovana_archive::Archive;
 use tovana_chain::{BaseClient, Follower};
 use tovana_guard::side_chain::LogId;
 use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey, Segment, encode};
-use tovana_replica::{ConsensusConfig, Interceptor, Peer, Replica};
+use tovana_replica::{ConsensusConfig, GenesisLoader, Interceptor, Peer, Replica};
 use tovana_state::{ColdStore, Tree};
 use tovana_transport::link::LinkClient;
 use tovana_transport::peer::Peers;
@@ -65,13 +65,15 @@ impl ReplicaContext {
     pub(super) async fn open(
         config: &ReplicaConfig,
         interceptor: Option<Arc<dyn Interceptor>>,
+        load_genesis: Option<GenesisLoader>,
         guard: LinkClient,
     ) -> anyhow::Result<Self> {
         let (genesis, key) = (&config.network.genesis, SecretKey::from_seed(config.identity_seed));
         let (address, peers) = (key.get_address(), Peers::new(genesis.compute_network_id(), key));
         let status = guard.call(&GetGuardStatus { known: None }).await?;
         insert_peers(&peers, &status);
-        let (base, replica) = open_replica(config, peers.watch_directory(), interceptor).await?;
+        let (base, replica) =
+            open_replica(config, peers.watch_directory(), interceptor, load_genesis).await?;
         let (client, store) = (guard.clone(), replica.get_cold_store().clone());
         let directory = Path::new(&config.data_directory).join(DIRECTORY_NAME);
         let read_ledger = move |height| {
@@ -167,6 +169,7 @@ pub async fn open_replica(
     config: &ReplicaConfig,
     peers: watch::Receiver<Vec<Peer>>,
     interceptor: Option<Arc<dyn Interceptor>>,
+    load_genesis: Option<GenesisLoader>,
 ) -> anyhow::Result<(Follower, Replica)> {
     let data_directory = get_replica_directory(config.data_directory.as_ref());
     let follower_directory = get_follower_directory(config.data_directory.as_ref());
@@ -184,7 +187,9 @@ pub async fn open_replica(
     let network_id = genesis.compute_network_id();
     let replica_config = tovana_replica::Config {
         archive: Archive::open(&config.archive, network_id, config.data_directory.as_ref(), None)?,
-        load_genesis_state: build_genesis_loader(genesis.clone(), (&config.balances_file).into()),
+        load_genesis_state: load_genesis.unwrap_or_else(|| {
+            build_genesis_loader(genesis.clone(), (&config.balances_file).into())
+        }),
         genesis,
         data_directory: data_directory.clone(),
         identity_key: key.clone(),

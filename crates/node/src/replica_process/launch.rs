@@ -7,7 +7,7 @@ use anyhow::Context as _;
 use axum::Router;
 use tokio::net::UnixStream;
 use tokio::task::JoinHandle;
-use tovana_replica::Interceptor;
+use tovana_replica::{GenesisLoader, Interceptor};
 use tovana_transport::link::LinkClient;
 
 use crate::link::messages::{GetConfig, ReplicaConfig};
@@ -16,6 +16,8 @@ pub struct ReplicaProcess {
     pub config: ReplicaConfig,
     /// Sees and may edit what consensus proposes and votes for. Only tests set it.
     pub interceptor: Option<Arc<dyn Interceptor>>,
+    /// Replaces the genesis state. Only tests set it.
+    pub load_genesis: Option<GenesisLoader>,
     /// Applies to the public routes that this process answers itself. Only tests set it.
     pub wrap_routes: fn(Router) -> Router,
     pub(super) guard: LinkClient,
@@ -35,7 +37,15 @@ impl ReplicaProcess {
         // This also fails if the guard died before the death signal was set.
         let config = serde_json::from_slice(&guard.call(&GetConfig {}).await?)?;
         let wrap_routes = std::convert::identity;
-        Ok(Self { config, interceptor: None, wrap_routes, guard, connection, inbound })
+        Ok(Self {
+            config,
+            interceptor: None,
+            load_genesis: None,
+            wrap_routes,
+            guard,
+            connection,
+            inbound,
+        })
     }
 }
 

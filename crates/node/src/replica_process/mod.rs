@@ -42,10 +42,11 @@ impl ReplicaProcess {
     }
 
     async fn serve(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-        let Self { config, interceptor, wrap_routes, guard, mut connection, inbound } = self;
+        let Self { config, interceptor, load_genesis, wrap_routes, guard, mut connection, inbound } =
+            self;
         let mut shutdown = std::pin::pin!(shutdown);
         let context = tokio::select! {
-            context = ReplicaContext::open(&config, interceptor, guard.clone()) => context?,
+            context = ReplicaContext::open(&config, interceptor, load_genesis, guard.clone()) => context?,
             () = &mut shutdown => return Ok(()),
             _ = &mut connection => return Ok(()),
         };

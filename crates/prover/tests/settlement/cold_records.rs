@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries, VaultStatus, is_cold_record};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, Digest, Domain, Payment, PaymentIdentity, PaymentKind, encode,
+    Action, Amount, BaseHeight, Digest, Domain, Era, Payment, PaymentIdentity, PaymentKind, encode,
 };
 use tovana_prover::{ColdStores, History, HistoryError};
 use tovana_state::{ColdStore, catch_cold_error};
@@ -69,7 +69,7 @@ fn list_runs(directory: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn restarts_replays_and_the_guest_agree_with_a_history_in_memory() {
-    let mut network = start_funded_network();
+    let mut network = start_funded_era(Era::NEWEST);
     run_bridge_story(&mut network);
     run_round(&mut network, 0);
     let (mut fixture, directory) = (Fixture::new(&network), TempDir::new().unwrap());
@@ -98,7 +98,7 @@ fn restarts_replays_and_the_guest_agree_with_a_history_in_memory() {
 
 #[test]
 fn memory_does_not_grow_with_keys_withdrawals_vaults_or_blocks() {
-    let mut network = start_funded_network();
+    let mut network = start_funded_era(Era::NEWEST);
     let heights = [0, 1, 2].map(|round| {
         run_round(&mut network, round);
         network.get_height()
@@ -118,7 +118,7 @@ fn memory_does_not_grow_with_keys_withdrawals_vaults_or_blocks() {
 /// A Redeem looks for a free vault only in memory.
 #[test]
 fn no_live_vault_is_cold() {
-    let mut network = start_funded_network();
+    let mut network = start_funded_era(Era::NEWEST);
     let vault = redeem_new_vault(&mut network, HONEST);
     let mut record = network.state.get_vault(vault.index).unwrap();
     let statuses = [record.status, VaultStatus::Free, VaultStatus::Registered, VaultStatus::Swept];
@@ -131,7 +131,7 @@ fn no_live_vault_is_cold() {
 
 #[test]
 fn a_corrupt_file_fails_the_height_and_a_restart_rebuilds_the_records() {
-    let mut network = start_funded_network();
+    let mut network = start_funded_era(Era::NEWEST);
     run_round(&mut network, 0);
     let damage_height = network.get_height();
     run_round(&mut network, 1);

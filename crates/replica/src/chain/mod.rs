@@ -21,6 +21,7 @@ use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
 use tovana_protocol::{
     BaseHeight, CertifiedHeader, Committee, Genesis, Header, NetworkId, SideHeight,
 };
+use tovana_state::Tree;
 
 use self::recovery::recover_state;
 use self::snapshots::Snapshots;
@@ -36,13 +37,16 @@ use crate::runtime::{self, Instant};
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, IndexHandle, Log, LogBatch};
-use crate::{Config, GenesisLoader, SettledSegments, StoreError, Tuning, View, run_blocking};
+use crate::{Config, SettledSegments, StoreError, Tuning, View, run_blocking};
 
 const MAX_QUEUED_CERTIFICATES: usize = 1_024;
 /// Clients accept a proved balance of this age too.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(5);
 /// Keeps the lag limit usable on test networks, whose windows are short and blocks fast.
 const MIN_LAG_LIMIT: u32 = 32;
+
+/// Returns the genesis state, attached to the cold store.
+type StateLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;
 
 /// A peer's verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
@@ -85,7 +89,7 @@ pub struct Chain {
     pub sync_request: Notify,
     /// The end of the settled log, once settlement has named it.
     pub settled_position: watch::Sender<Option<LogPosition>>,
-    pub load_genesis_state: GenesisLoader,
+    pub load_genesis_state: StateLoader,
     /// Those that settlement has admitted, oldest first.
     pub takeovers: watch::Sender<Vec<TakeoverRecord>>,
     /// Settlement rules out any other takeover below this base height.
@@ -134,8 +138,10 @@ impl Chain {
         let interval = config.tuning.snapshot_interval_operations;
         let snapshots = Snapshots::new(snapshot_path, cold_store.clone(), interval);
         let load_tree = Arc::clone(&config.load_genesis_state);
-        let load_genesis_state: GenesisLoader =
-            Arc::new(move || Ok(load_tree()?.with_cold_store(&cold_store)));
+        let load_genesis_state: StateLoader =
+            Arc::new(
+                move || Ok(load_tree(&cold_store.create_tree())?.with_cold_store(&cold_store)),
+            );
         let statements = Statements::new(index.access(Index::count_statement_segments)?);
         let state =
             recover_state(&executor, &log, &snapshots, &statements, &load_genesis_state).await?;

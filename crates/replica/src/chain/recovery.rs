@@ -9,14 +9,14 @@ use tovana_protocol::SideHeight;
 use tovana_state::ColdStore;
 
 use super::snapshots::Snapshots;
-use super::{Chain, get_next_epoch};
+use super::{Chain, StateLoader, get_next_epoch};
 use crate::execution::{ChainState, Executor, LogState};
 use crate::receipts::MAX_INDEX_LAG_SEGMENTS;
 use crate::runtime::Instant;
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{HeaderRecord, Log, TakeoverStart};
-use crate::{GenesisLoader, StoreError, View, run_blocking};
+use crate::{StoreError, View, run_blocking};
 
 const SEGMENTS_PER_REPLAY: u64 = 256;
 
@@ -110,7 +110,7 @@ pub(super) async fn recover_state(
     log: &Arc<Log>,
     snapshots: &Snapshots,
     statements: &Statements,
-    load_genesis: &GenesisLoader,
+    load_genesis: &StateLoader,
 ) -> Result<ChainState, StoreError> {
     loop {
         let extent = log.get_extent().clone();
@@ -152,7 +152,7 @@ async fn skip_to_takeover(
 async fn load_state(
     log: &Arc<Log>,
     snapshots: &Snapshots,
-    load_genesis: &GenesisLoader,
+    load_genesis: &StateLoader,
     segment_count: u64,
 ) -> Result<ChainState, StoreError> {
     let (path, load_genesis) = (snapshots.path.clone(), Arc::clone(load_genesis));

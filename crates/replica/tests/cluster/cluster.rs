@@ -145,7 +145,7 @@ impl Cluster {
         let network_id = self.ledger.genesis.compute_network_id();
         let config = Config {
             genesis: Arc::new(self.ledger.genesis.clone()),
-            load_genesis_state: Arc::new(move || Ok(genesis_state.clone())),
+            load_genesis_state: Arc::new(move |_| Ok(genesis_state.clone())),
             data_directory: directory.clone(),
             archive: Archive::open(&self.archive, network_id, &directory, None).unwrap(),
             identity_key: node.actor.derive_key(),

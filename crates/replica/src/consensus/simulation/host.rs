@@ -78,7 +78,7 @@ impl Host {
         let (state, key) = (fixture.ledger.state.clone(), self.get_actor().derive_key());
         let config = Config {
             genesis: fixture.ledger.genesis.clone().into(),
-            load_genesis_state: Arc::new(move || Ok(state.clone())),
+            load_genesis_state: Arc::new(move |_| Ok(state.clone())),
             data_directory: self.directory.path().into(),
             archive: self.open_archive(),
             identity_key: key.clone(),
