@@ -411,7 +411,7 @@ fn failed_operation_that_reads_no_transaction_writes_no_proof_quota() {
         assert_eq!(network.state.compute_root() == previous.compute_root(), ERA < Era::Three);
         let entries = Vec::from_iter(previous.iter());
         let written = network.state.iter().filter(|entry| !entries.contains(entry));
-        Vec::from_iter(written.map(|(key, _)| *key))
+        Vec::from_iter(written.map(|(key, _)| key))
     };
     assert_eq!(list_written_keys(true), list_written_keys(false));
 }

@@ -1,0 +1,64 @@
+# Cold records leave memory
+
+## Problem
+
+The state tree was in memory twice, and never shrank. A key took 481 bytes of a node, so 50,000,000 records would take 24 GB. Keys cannot expire
+([bug-rows-expire-before-their-key.md](bug-rows-expire-before-their-key.md)), and the roots of eras 1 and 2 are frozen. So the records must stay in the same tree, on disk.
+
+Keys are digests, so cold records lie evenly between the accounts: 25 of them for each. Every account's path passes beside some.
+
+## What stays in memory
+
+The options were compared by arithmetic, and only the last was built.
+
+| Option | Memory, for 2,000,000 accounts and 50,000,000 records | Why not, or why |
+|---|---|---|
+| The whole tree on disk, with a cache | The cache | Each transfer reads and writes the disk, and each speculative block needs a version there. |
+| Accounts in memory, and their cold siblings on disk | 230 MB | A new root needs a read for each account written: 180 on the path of each receipt at 3,000 transfers a second. |
+| **Accounts, and a digest for each subtree without one** | 520 MB | A write to an account reads nothing. It hashes about 80 nodes of its bucket in place of 27. |
+
+Such a subtree is a *stub*, of at most 64 records. An account has log2(26) = 4.7 cold siblings, and shares a few, so memory grows with the logarithm of the age.
+The stubs of a bucket follow its keys in the same allocation. So a branch is still 160 bytes, versions share stubs as they share keys, and a bucket without stubs runs the old code.
+
+## The files
+
+| Option | Why not, or why |
+|---|---|
+| A page for each stub, copied on write | Each new key rewrites about 25 records, and old versions need a garbage collector. |
+| `fjall` or `redb`, with the generation in the key | The best fit among libraries. But a read by key becomes a range scan, which their filters do not serve, so absent keys need a filter of ours anyway. A mirror, a repair of one page, and a hint to read ahead all need immutable files with known offsets. Not measured. |
+| **Immutable sorted runs, merged at a size ratio of 8** | Built. The index takes 88 bytes for each page of 48 records: its first key, offset, checksum and Bloom filter. |
+
+Each eviction is a *generation*, and each record keeps its own. No merge drops a version, which costs almost nothing because cold records rarely change. So the newest files serve every
+older tree and snapshot. Otherwise each archived snapshot would keep the files of its day, which are about 20 times the size of the state in all.
+
+Any version can *adopt* a generation that another wrote: it frees the entries that are equal, and keeps its own value for the rest. That one operation serves speculative blocks,
+a restart whose snapshot is behind the files, and a rollback. No file is ever truncated, and no order between the files and the snapshots has to survive a kill, except that a run is synced before a snapshot names it.
+
+A snapshot has three forms. The portable one is unchanged, and goes to peers. The delta has the stubs, so a restart reads no record. An archived one leaves them out,
+which keeps it at 26 bytes a transfer, and costs a scan when a dispute loads it.
+
+## Which records are cold
+
+A snapshot has only keys and values, so a record's kind must show in its value. Marking records as the rules write them would have left migrated and downloaded states unmarked.
+A wrong guess costs a read, with one exception. The Redeems of one height may name 11,000,000 spent vaults, and the design kept each vault's status in memory for that.
+It needs no memory: a free vault is never cold, so a Redeem looks only in memory. The guest reads the same keys as before.
+
+The totals of a base block look like an account, so the policy lists their keys by height.
+
+## Errors
+
+The rules read through a trait without errors, in hundreds of places, and the guest compiles the same code. A failed cold read therefore unwinds with a typed error, which
+settlement, the prover and the routes catch. Anywhere else it ends the task, and the process exits within a second, because the store remembers the failure.
+A stub that is opened is also checked against its digest.
+
+## What was wrong
+
+- The first draft deleted every set of files but the head's. A node that loads a peer's state gets a new set, so all of its own archived snapshots would have become unreadable. A marker now keeps each set that a snapshot names.
+- It also set a file aside after any error. One `EMFILE` would have cost a replay from genesis. A model that did not write the code found both.
+- A generation's number can be used again after its file is lost. A newer snapshot would then have read other records, and reported a used key as absent. Each generation has a random tag, and a snapshot names the XOR of all up to its own.
+
+## What is left
+
+- Operations that are posted on the base ledger read their cold records one at a time. A height of repeated keys has 260,000, which would take 26 s more at 100 µs a read.
+- A guard without a mirror replays from genesis after one corrupt page of its largest file.
+- A state that does not descend from the head is saved in the portable form, with all its records.
