@@ -17,6 +17,7 @@ const LOCK_DIRECTORY_NAME: &str = "locks";
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 const CACHED_STATEMENT_COUNT: usize = 64;
 
+type Read = Box<dyn FnOnce(&Connection) + Send>;
 type Write = Box<dyn FnOnce(&Connection) -> Result<(), StoreError> + Send>;
 /// The `bool` is whether it needs a sync.
 type QueuedWrite = ((Write, bool), oneshot::Sender<Result<(), StoreError>>);
@@ -28,9 +29,11 @@ pub struct Database(Arc<Connections>);
 struct Connections {
     lock_directory: PathBuf,
     reader: Mutex<Connection>,
+    /// Reads that wait for the connection share one blocking task, in place of a thread each.
+    read_queue: Mutex<Vec<Read>>,
     writer: Mutex<Connection>,
     /// Writes that wait during another's sync share the next one.
-    queue: Mutex<Vec<QueuedWrite>>,
+    write_queue: Mutex<Vec<QueuedWrite>>,
 }
 
 impl Database {
@@ -53,8 +56,14 @@ impl Database {
         &self,
         read: impl FnOnce(&Connection) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let database = self.clone();
-        tokio::task::spawn_blocking(move || database.read_blocking(read)).await?
+        let (sender, result) = oneshot::channel();
+        // The caller may have dropped its future.
+        let read = move |connection: &Connection| drop(sender.send(read(connection)));
+        if push_item(&self.0.read_queue, Box::new(read)) {
+            let connections = self.0.clone();
+            tokio::task::spawn_blocking(move || connections.run_reads());
+        }
+        result.await?
     }
 
     /// Runs `write` in a transaction, and returns once that is durable. An error of `write` also
@@ -78,12 +87,7 @@ impl Database {
             // The caller may have dropped its future.
             write(connection).map(|value| drop(value_sender.send(value)))
         };
-        let is_first = {
-            let mut queue = self.0.queue.lock();
-            queue.push(((Box::new(write), needs_sync), commit_sender));
-            queue.len() == 1
-        };
-        if is_first {
+        if push_item(&self.0.write_queue, ((Box::new(write), needs_sync), commit_sender)) {
             let connections = self.0.clone();
             tokio::task::spawn_blocking(move || connections.commit_queue());
         }
@@ -151,14 +155,21 @@ impl Connections {
             lock_directory,
             reader: connect()?.into(),
             writer: writer.into(),
-            queue: Mutex::default(),
+            read_queue: Mutex::default(),
+            write_queue: Mutex::default(),
         })
+    }
+
+    fn run_reads(&self) {
+        let reader = self.reader.lock();
+        let reads = std::mem::take(&mut *self.read_queue.lock());
+        reads.into_iter().for_each(|read| read(&reader));
     }
 
     fn commit_queue(&self) {
         let mut writer = self.writer.lock();
         let (writes, senders): (Vec<_>, Vec<_>) =
-            std::mem::take(&mut *self.queue.lock()).into_iter().unzip();
+            std::mem::take(&mut *self.write_queue.lock()).into_iter().unzip();
         let commit = || {
             let needs_sync = writes.iter().any(|(_, needs_sync)| *needs_sync);
             writer.pragma_update(
@@ -178,6 +189,13 @@ impl Connections {
     }
 }
 
+/// Returns whether `queue` was empty, so that no task is about to take its items.
+fn push_item<T>(queue: &Mutex<Vec<T>>, item: T) -> bool {
+    let mut queue = queue.lock();
+    queue.push(item);
+    queue.len() == 1
+}
+
 macro_rules! convert_errors {
     ($($source:ty),*) => {$(
         impl From<$source> for StoreError {
@@ -188,10 +206,4 @@ macro_rules! convert_errors {
     )*};
 }
 
-convert_errors!(
-    rusqlite::Error,
-    serde_json::Error,
-    std::io::Error,
-    tokio::task::JoinError,
-    oneshot::Canceled
-);
+convert_errors!(rusqlite::Error, serde_json::Error, std::io::Error, oneshot::Canceled);

@@ -23,6 +23,10 @@ use crate::world::SharedWorld;
 
 const DEFAULT_SCHEDULE_COUNT: u64 = 200;
 
+fn read_variable(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|text| text.parse().unwrap())
+}
+
 /// Runs `task` with a paused clock, while the base chain of `world` grows.
 fn run_in_world<R>(world: &SharedWorld, task: impl Future<Output = R>) -> R {
     let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -44,9 +48,8 @@ fn run_in_world<R>(world: &SharedWorld, task: impl Future<Output = R>) -> R {
 
 #[test]
 fn each_payment_is_made_once_and_reported_truthfully() {
-    let read_number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
-    let first_seed = read_number("TOVANA_SEED").unwrap_or(0);
-    let schedule_count = read_number("TOVANA_SCHEDULES").unwrap_or(DEFAULT_SCHEDULE_COUNT);
+    let first_seed = read_variable("TOVANA_SEED").unwrap_or(0);
+    let schedule_count = read_variable("TOVANA_SCHEDULES").unwrap_or(DEFAULT_SCHEDULE_COUNT);
     let (mut outcome_counts, mut failure_count) = (BTreeMap::<_, usize>::new(), 0);
     for seed in first_seed..first_seed + schedule_count {
         match catch_unwind(|| schedule::run_schedule(seed)) {

@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tovana_protocol::Era;
 use tovana_wallet::{Kind, MemoryStore, Outcome, Request};
 
 use crate::fixture::{BALANCE, Fixture, assert_paid};
 use crate::process::TestEngine;
 use crate::users::build_terms;
+use crate::world::World;
+use crate::{read_variable, run_in_world};
 
 const PAYMENT_COUNT: u32 = 100;
+const DEFAULT_SEED_COUNT: u64 = 3;
+/// In simulated time. Two engines with faults need about 5 s.
+const MAX_DURATION: Duration = Duration::from_secs(60);
 
 fn build_payout(index: u32, amount: u64) -> Request {
     let rows = vec![build_terms(Kind::Transfer, index, amount)];
@@ -64,12 +69,19 @@ fn two_engines_with_faults_pay_each_of_the_same_keys_once() {
         };
         join_all((0..PAYMENT_COUNT).map(pay)).await;
     }
-    for fault_rate in [0.0, 0.02, 0.05] {
-        Fixture::run(Era::NEWEST, async |fixture| {
+    let seed_count = read_variable("TOVANA_SCHEDULES").unwrap_or(DEFAULT_SEED_COUNT);
+    let first_seed = read_variable("TOVANA_SEED").unwrap_or(0);
+    let seeds = first_seed..first_seed + seed_count;
+    for (seed, fault_rate) in seeds.flat_map(|seed| [0.0, 0.02, 0.05, 0.2].map(|it| (seed, it))) {
+        let world = World::start(seed, Era::NEWEST, BALANCE);
+        let fixture = Fixture { world, store: MemoryStore::default() };
+        run_in_world(&fixture.world, async {
             fixture.world.lock().fault_rate = fault_rate;
             let stores = [MemoryStore::default(), MemoryStore::default()];
             let [first, second] = stores.each_ref().map(|store| fixture.start_engine(store));
-            join(pay_all(&first), pay_all(&second)).await;
+            let payments = join(pay_all(&first), pay_all(&second));
+            let result = timeout(MAX_DURATION, payments).await;
+            assert!(result.is_ok(), "seed {seed} with fault_rate {fault_rate} does not end");
             fixture.world.lock().replay_all_actions();
             for index in 0..PAYMENT_COUNT {
                 assert_eq!(fixture.count_executions(&build_payout(index, 5).rows[0]), 1);
