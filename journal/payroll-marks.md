@@ -21,7 +21,32 @@ The wallet signs with new random entropy until the signature's first byte is zer
 Another program's signature has the mark once in 256 times. A false first mark makes a lookup answer `open`, which is safe. A payroll counts as finished only with both marks, so a released wallet's
 unfinished one is misread once in 65,536 times, on a device that does not hold it.
 
+A threshold signer cannot repeat its approval 256 times, so its payrolls have no marks. A lookup first took its one paid row for a single transfer. It now answers `open` for every
+transfer of such an account that the store lacks, and a repeat with the terms answers `paid`.
+
 ## What stays
 
-The marks do not commit to the rows, so an unfinished payroll still accepts added rows from another device. A threshold signer cannot repeat its approval 256 times, so its payrolls have no marks.
-A payroll of era 1, or one without a name, left nothing on the ledger that a name could match. Only a guess from equal terms could refuse it, and the [engine](wallet-engine.md) makes none.
+Four cases stay, each with a test that is expected to fail. In each, a device that never held the payment sees only the ledgers and the user's command. These are arguments by a model, not proofs.
+
+**A payroll of era 1, or one without a name, is paid again under a name.** No wallet can fix this. Take an employer with the same salaries each month, whose May payroll left no name on the ledger. The same file then
+comes under a name that the ledger has never seen. If that name means May it must not be paid, and if it means June it must. The ledger and the file are the same in both cases, and a name is opaque.
+Refusing every payroll that equals earlier transfers would stop June, and an override that is needed each month would be passed for the repeat too.
+
+**One paid row of a released wallet's payroll is shown as `paid`.** That row and a released wallet's single transfer are the same operation, with equally random signatures. So any wallet gives both the same answer,
+and no wallet can be right about both. It could answer `open` for both, which is safe, but only if its own single transfers had a mark:
+
+| Mark for a single transfer | Why not |
+|---|---|
+| A byte of the signature | 256 signatures in place of one. A signature was 6% of the gateway's 750 µs a payout, so 2,000 payouts a second would take about 23 more cores. |
+| Entropy from a set of `N` values, which a lookup tries in turn | Two devices that race then sign the same operation once in `N` times, and both report it as their own. That is a new wrong answer for every user, in place of one for a payroll that an old release left after exactly one row. |
+| A tag in the signature's secret nonce, which the key's owner can recover | It is exact and free, but is a new nonce construction for Ed25519, where a mistake leaks the key. |
+| A new field in era 3 | It does nothing for era 2, where the released wallets ran, and their readers could not decode such a payment. |
+
+**Added rows are paid.** The ledger has only the paid rows, and two files that share those look the same. No wallet can refuse them for a released wallet's payroll without also refusing its honest
+continuation, which is the main promise. For its own payrolls a wallet could, at a price. It could first send a transfer that commits to the file, under a derived key: 110 more for each payroll, a statement row that
+is no payment, and a failure for every program that funds a payroll exactly. It could commit in a signature, with the faults of the table above. Neither was built, because the present result is the one that the file asks for:
+each of its rows is paid once.
+
+**A side payment takes the name of a deposit or a base payment.** A depositor may have no side balance, so only the base ledger records such a name. While that is unreachable, a wallet can only refuse every named transfer or
+skip the check. Transfers must not depend on the base ledger's server, so it skips it. The gateway skipped it always, and now only for a single transfer while payouts overlap. There it would cost the base server 2,000 requests a second, and add
+its round trip, up to 200 ms, to each payout. Both payments are still made exactly once.

@@ -9,6 +9,7 @@ use futures::future::{Either, select};
 use futures::{StreamExt as _, stream};
 use parking_lot::Mutex;
 use tovana_client::{ClientError, Wallet};
+use tovana_protocol::base::Txid;
 use tovana_protocol::{
     Action, Address, Amount, FormatVersion, Operation, OperationId, Receipt, Signature,
     SignedAction,
@@ -46,6 +47,8 @@ pub(crate) struct Progress {
     pub own_ids: HashSet<OperationId>,
     /// The first and the last row of a payroll, if they are in its current submission.
     pub boundary_rows: Vec<Action>,
+    /// The transaction that merges the coins of a deposit which is not stored yet.
+    pub merge_txid: Option<Txid>,
     pub paid_count: usize,
     pub receipt: Option<Receipt>,
     /// Shows that the call which created a payment without a key has yet to report it.
@@ -234,7 +237,14 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         result: Result<(), Error>,
     ) -> Result<Report, Error> {
         if !self.progress.lock().is_stored {
-            return result.map(|()| self.build_report(record, None));
+            let merge = self.progress.lock().merge_txid.zip(record.get_base_fee());
+            return match (result, merge) {
+                (Ok(()), _) => Ok(self.build_report(record, None)),
+                (Err(error), None) => Err(error),
+                (Err(cause), Some((txid, fee))) => {
+                    Err(Error::AfterMerge { txid, fee, cause: cause.into() })
+                }
+            };
         }
         // The ledgers have the outcome, so a later call finds it again.
         if let Err(error) = self.engine.store.save_record(&record).await {

@@ -3,6 +3,7 @@
 
 use tovana_client::api::ErrorCode;
 use tovana_client::{Coin, IdempotencyKey, PendingDeposit, StatementFilter};
+use tovana_keys::ToProtocol as _;
 use tovana_protocol::DepositPurpose;
 use tovana_protocol::base::Txid;
 
@@ -105,6 +106,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let (funder, merge) =
             wallet.select_funding(amount.saturating_add(fee), fee, &reserved).await?;
         if let Some(merge) = merge {
+            self.progress.lock().merge_txid = Some(merge.compute_txid().to_protocol());
             wallet.get_client().broadcast_transaction(&merge).await?;
         }
         (self.on_event)(Event::Certifying);

@@ -21,7 +21,8 @@ use crate::{
 const SPARE_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The wallet of one account. Its calls may run concurrently, and their futures may be dropped at
-/// any time. A call that returns `Err` has sent nothing that can move money.
+/// any time. A call that returns `Err` has sent nothing that can move money, except for the base
+/// fee in [`Error::AfterMerge`].
 pub struct Engine<S: Store, T, G> {
     pub(crate) store: S,
     pub(crate) transport: T,
@@ -69,10 +70,15 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         Call { is_quoted: true, ..call }.build_exclusive_plan(request).await
     }
 
-    /// Like [`Self::prepare`], but saves two reads. If the balance allows it, the quote of a transfer
-    /// assumes that each recipient is new. The key of another device's deposit is not refused.
+    /// Like [`Self::prepare`], but if the balance allows it, the quote of a transfer assumes that each
+    /// recipient is new. While payments overlap, a single transfer does not wait for the base ledger,
+    /// so the key of another device's deposit is not refused (see journal/payroll-marks.md).
     pub async fn prepare_unquoted(&self, request: Request) -> Result<Plan, Error> {
-        self.start_call(request.kind == Kind::Exit, &|_| {})?.build_plan(request).await
+        let call = self.start_call(request.kind == Kind::Exit, &|_| {})?;
+        match request.kind == Kind::Transfer && request.rows.len() == 1 && self.pipeline.is_busy() {
+            true => call.build_plan(request).await,
+            false => Box::pin(call.build_exclusive_plan(request)).await,
+        }
     }
 
     /// Stores the payment of `plan`, and follows it until it is finished or cannot continue.
@@ -331,9 +337,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             Method::Chained { key, .. } if record.rows.is_empty() => {
                 Box::pin(self.find_unlisted_spend(record, key)).await
             }
-            // A payroll may have more rows, which are due or have been cancelled.
+            // A payroll may have more rows, which are due or have been cancelled. The first row of a
+            // threshold signer's payroll has no mark, so none of its transfers counts as single.
             Method::Chained { chain, .. }
-                if !chain.has_last_row && (chain.has_first_row || record.rows.len() > 1) =>
+                if !chain.has_last_row
+                    && (chain.has_first_row
+                        || record.rows.len() > 1
+                        || !self.engine.signer.is_local()) =>
             {
                 record.unlisted_state = Some(State::Open);
                 Ok(())

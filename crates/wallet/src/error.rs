@@ -2,6 +2,7 @@
 
 use tovana_client::ClientError;
 use tovana_client::api::ErrorCode;
+use tovana_protocol::base::Txid;
 use tovana_protocol::{Amount, BaseHeight};
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -64,6 +65,11 @@ pub enum Error {
     /// A signer that needs people has given no signature.
     #[error("it is not approved: {0}")]
     Unapproved(String),
+    /// A deposit without a key has ended between the merge of its coins and its certification.
+    #[error(
+        "transaction {txid} merges the coins for a base fee of {fee}, and a repeat uses its coin: {cause}"
+    )]
+    AfterMerge { txid: Txid, fee: Amount, cause: Box<Self> },
 }
 
 impl Error {
@@ -71,6 +77,7 @@ impl Error {
     pub fn get_code(&self) -> Option<ErrorCode> {
         Some(match self {
             Self::Client(error) => return error.get_code(),
+            Self::AfterMerge { cause, .. } => return cause.get_code(),
             Self::Store(_) | Self::OtherLedger { .. } => ErrorCode::Internal,
             Self::InvalidRequest(_) | Self::KeyRequired => ErrorCode::MalformedRequest,
             Self::Unreported { .. } | Self::PossibleRepeat { .. } => ErrorCode::DuplicatePayment,

@@ -47,6 +47,7 @@ impl From<&Error> for ErrorFields {
     fn from(error: &Error) -> Self {
         let code = match error {
             Error::Client(error) => return error.into(),
+            Error::AfterMerge { cause, .. } => &Self::from(&**cause).code,
             Error::Store(_) => "storage",
             Error::InvalidRequest(_) => "invalid_argument",
             Error::NonceHeld { .. } => "unfinished",

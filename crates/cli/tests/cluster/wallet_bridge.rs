@@ -116,7 +116,7 @@ async fn deposit_merges_small_coins_and_gives_up_without_the_watcher() {
     let (user, created) = User::create(&devnet, "user", &["--no-passphrase"]).await;
     let script_pubkey = parse_script(created["base_address"].as_str().unwrap());
     let coin = bitcoin::TxOut { value: bitcoin::Amount::from_sat(10_000), script_pubkey };
-    devnet.base_admin.request_coins(vec![coin; 100]).await.unwrap();
+    devnet.base_admin.request_coins(vec![coin.clone(); 100]).await.unwrap();
     user.run_wallet(&["deposit", "900000"]).await;
     user.wait_for_balance("balance", 900_000).await;
 
@@ -126,6 +126,11 @@ async fn deposit_merges_small_coins_and_gives_up_without_the_watcher() {
     // A coordinator itself gives up after 120 s.
     let events = tokio::time::timeout(Duration::from_secs(60), deposit.wait_for_event("error"));
     assert!(events.await.unwrap().contains(&"certifying".to_owned()));
+
+    devnet.base_admin.request_coins(vec![coin; 100]).await.unwrap();
+    let error = user.read_error(&["deposit", "900000", "--timeout=10s"]).await;
+    let message = error["message"].as_str().unwrap();
+    assert!(message.starts_with("the deposit was not sent: transaction "), "{message}");
 }
 
 fn parse_script(address: &str) -> bitcoin::ScriptBuf {

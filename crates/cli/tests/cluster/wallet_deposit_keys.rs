@@ -2,6 +2,7 @@
 
 use tokio::sync::Notify;
 use tovana_client::{Client, Wallet};
+use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_keys::ToBitcoin as _;
 use tovana_protocol::Amount;
 use tovana_protocol::base::TxOut;
@@ -19,8 +20,7 @@ const AMOUNT: Amount = Amount(50_000);
 #[tokio::test(flavor = "multi_thread")]
 async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow::Result<()> {
     let fixture = Fixture::acquire().await;
-    let devnet =
-        tovana_harness::devnet::Devnet::start(fixture.options.build_devnet_config()).await?;
+    let devnet = Devnet::start(fixture.options.build_devnet_config()).await?;
     devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
     let (client, keys) = (
         Client::new(devnet.network.clone())?.with_timeout(TIMEOUT),
@@ -79,6 +79,8 @@ async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow
         };
         let request =
             Request { kind, rows: vec![Terms::new(payee, AMOUNT)], ..build_request("paid") };
+        let result = start_device().prepare_unquoted(request.clone()).await;
+        assert!(matches!(result, Err(Error::KeyReused { .. })), "{kind}: {result:?}");
         let result = start_device().pay(request, &|_| {}).await;
         assert!(matches!(result, Err(Error::KeyReused { .. })), "{kind}: {result:?}");
     }
@@ -87,10 +89,45 @@ async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a transfer takes the deposit's key")]
+async fn key_of_a_deposit_is_refused_while_the_base_ledger_is_unreachable() {
+    let fixture = Fixture::acquire().await;
+    let config = DevnetConfig {
+        block_interval: None,
+        has_challenging_operators: false,
+        ..fixture.options.build_devnet_config()
+    };
+    let devnet = Devnet::start(config).await.unwrap();
+    let keys = devnet.config.get_accounts().derive_account_keys(0);
+    let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(1_000_000)).to_bitcoin();
+    devnet.base_admin.request_coins(vec![coin]).await.unwrap();
+    let start_device = || {
+        let client = Client::new(devnet.network.clone()).unwrap().with_timeout(TIMEOUT);
+        let transport = ClientTransport::new(Wallet::new(client, keys.clone()));
+        Engine::new(MemoryStore::default(), transport, keys.clone())
+    };
+    let rows = vec![Terms::new(Payee::Account(keys.get_address()), AMOUNT)];
+    let request = Request { key: Some("may".to_owned()), ..Request::new(Kind::Deposit, rows) };
+    let (first, certifying) = (start_device(), Notify::new());
+    let report_certifying = |event| {
+        if event == Event::Certifying {
+            certifying.notify_one();
+        }
+    };
+    tokio::select! {
+        result = first.pay(request.clone(), &report_certifying) => panic!("it ended with {result:?}"),
+        () = certifying.notified() => {}
+    }
+
+    devnet.kill_nodes(&[NodeId::Base]);
+    let result = start_device().prepare(Request { kind: Kind::Transfer, ..request }).await;
+    assert!(result.is_err(), "a transfer takes the deposit's key");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::Result<()> {
     let fixture = Fixture::acquire().await;
-    let devnet =
-        tovana_harness::devnet::Devnet::start(fixture.options.build_devnet_config()).await?;
+    let devnet = Devnet::start(fixture.options.build_devnet_config()).await?;
     let (client, admin) = (Client::new(devnet.network.clone())?, &devnet.base_admin);
     // Each case has its own account, so that their coins are separate.
     let keys = [0, 1, 2, 3, 4].map(|index| devnet.config.get_accounts().derive_account_keys(index));

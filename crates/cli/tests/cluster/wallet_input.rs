@@ -10,12 +10,17 @@ use crate::wallet_user::{User, derive_recipient, start_devnet};
 
 #[track_caller]
 fn expect_usage_error(command_line: &str, expected: &str) {
+    expect_exit_code(command_line, 2, expected);
+}
+
+#[track_caller]
+fn expect_exit_code(command_line: &str, exit_code: i32, expected: &str) {
     let directory = tempfile::tempdir().unwrap();
     let mut command = std::process::Command::new(EXECUTABLE);
     command.args(command_line.split(' ')).current_dir(&directory).env_clear();
     let output = command.env("TOVANA_WALLET", directory.path()).output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
-    assert_eq!(output.status.code(), Some(2), "{command_line}: {message}");
+    assert_eq!(output.status.code(), Some(exit_code), "{command_line}: {message}");
     assert!(message.contains(expected), "{command_line}: {message}");
 }
 
@@ -39,6 +44,13 @@ fn option_without_an_effect_is_a_usage_error() {
 }
 
 #[test]
+fn wallet_option_that_cannot_apply_is_refused_before_and_after_the_command() {
+    expect_exit_code("wallet --passphrase-file=. new --no-passphrase", 1, "cannot be used with");
+    expect_exit_code("wallet backup --network=a", 1, "--network is a, which does not exist");
+    expect_exit_code("wallet address --passphrase-file=a", 1, "a, which does not exist");
+}
+
+#[test]
 fn destination_that_nobody_or_anybody_owns_is_a_usage_error() {
     let off_curve = format_base_address(OutputKey([0; 32]));
     for (address, expected) in [("bcrt1pfeesnyr2tx", "anyone"), (&off_curve, "nobody")] {
@@ -56,6 +68,10 @@ async fn key_that_looks_like_another_is_refused_unless_it_has_been_used() {
     let (user, recipient) = (User::restore_funded(&devnet, "user").await, derive_recipient(1));
     let file = user.write_file("may.csv", &format!("recipient,amount\n{recipient},5000\n"));
     user.run_wallet(&["send", "--file", &file, "--name", "M\u{e4}rz"]).await;
+    for option in ["--max-fee=5".to_owned(), format!("--trust-watcher={recipient}")] {
+        user.expect_error(&["resume", &option], "applies to a deposit").await;
+        user.expect_error(&["resume", "M\u{e4}rz", &option], "applies to a deposit").await;
+    }
     for name in ["Ma\u{308}rz", "M\u{e4}rz\r", "M\u{e4}rz "] {
         user.expect_error(&["send", "--file", &file, "--name", name], "looks like").await;
         user.expect_error(&["withdraw", "5000", "--idempotency-key", name], "looks like").await;

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use tovana_protocol::{BaseHeight, Era};
-use tovana_wallet::{Error, Failure, Kind, MemoryStore, Outcome, Report, Store as _};
+use tovana_keys::Keys;
+use tovana_protocol::{Address, BaseHeight, Era, NetworkId, Signature, SignedAction};
+use tovana_wallet::{
+    Engine, Error, Failure, Kind, MemoryStore, Outcome, Report, Request, Signer, Store as _,
+};
 
 use crate::fixture::{BALANCE, Fixture, assert_paid, build_request};
 use crate::process::{BLOCK_INTERVAL, Process};
@@ -14,6 +17,32 @@ use crate::world::{Mode, World};
 
 /// More than 256, so that an unmarked signature with a first byte of zero would occur.
 const PAYMENT_COUNT: usize = 1_000;
+
+/// Signs each row once, as a threshold signer and the released wallets do.
+struct UnmarkedSigner(Keys);
+
+impl Signer for UnmarkedSigner {
+    fn get_address(&self) -> Address {
+        self.0.get_address()
+    }
+
+    fn is_local(&self) -> bool {
+        false
+    }
+
+    async fn sign_action(
+        &self,
+        network_id: &NetworkId,
+        unsigned: &SignedAction,
+        entropy: [u8; 32],
+    ) -> Result<Signature, Error> {
+        Signer::sign_action(&self.0, network_id, unsigned, entropy).await
+    }
+
+    fn derive_secret(&self, purpose: &str, context: &[u8]) -> [u8; 32] {
+        self.0.derive_secret(purpose, context)
+    }
+}
 
 #[track_caller]
 fn assert_cancelled(result: Result<Report, Error>) {
@@ -79,6 +108,52 @@ fn unfinished_payroll_with_an_added_row_is_refused_on_another_device() {
         fixture.log_first_action();
         let result = fixture.pay_elsewhere(build_request(Kind::Transfer, Some("may"), 3)).await;
         assert!(result.is_err(), "the added row is paid");
+    });
+}
+
+/// Pays one row of a payroll as a signer without marks, and returns that signer's engine.
+async fn begin_unmarked_payroll(fixture: &Fixture) -> Engine<Process, Process, UnmarkedSigner> {
+    let start_engine = || {
+        let process = fixture.start_engine(&MemoryStore::default()).get_store().clone();
+        Engine::new(process.clone(), process, UnmarkedSigner(fixture.world.lock().keys.clone()))
+    };
+    fixture.interrupt_engine(start_engine(), build_request(Kind::Transfer, Some("may"), 2)).await;
+    fixture.log_first_action();
+    start_engine()
+}
+
+#[test]
+fn threshold_account_shows_no_payroll_with_one_paid_row_as_paid() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        let engine = begin_unmarked_payroll(fixture).await;
+        for report in [engine.lookup("may").await, engine.cancel("may", &|_| {}).await] {
+            let outcome = report.unwrap().outcome;
+            assert!(matches!(outcome, Outcome::Open(Error::Unlisted)), "{outcome:?}");
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the payroll is shown as paid")]
+fn released_wallets_payroll_with_one_paid_row_is_open_on_another_device() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        begin_unmarked_payroll(fixture).await;
+        let report = fixture.start_engine(&MemoryStore::default()).lookup("may").await.unwrap();
+        assert!(matches!(report.outcome, Outcome::Open(_)), "the payroll is shown as paid");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the payroll is paid again")]
+fn payroll_of_era_1_is_not_paid_again_under_its_name_on_another_device() {
+    Fixture::run(Era::One, async |fixture| {
+        let request = build_request(Kind::Transfer, Some("may"), 1);
+        let local = Request { allows_local_key: true, ..request.clone() };
+        assert_paid(&fixture.pay(local).await.unwrap(), 1);
+        fixture.world.lock().upgrade_era();
+        assert_paid(&fixture.pay(request.clone()).await.unwrap(), 0);
+        drop(fixture.pay_elsewhere(request.clone()).await);
+        assert_eq!(fixture.count_executions(&request.rows[0]), 1, "the payroll is paid again");
     });
 }
 

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tovana_protocol::{BaseHeight, Era};
 use tovana_wallet::{
-    Error, Event, Kind, MemoryStore, Outcome, Report, Request, ResumeOptions, Terms,
+    Engine, Error, Event, Kind, MemoryStore, Outcome, Report, Request, ResumeOptions, Signer, Terms,
 };
 
 use crate::process::{Process, TestEngine};
@@ -49,7 +49,15 @@ impl Fixture {
 
     /// Starts `request` while no operator is up, and kills it once a node holds its signature.
     pub async fn interrupt(&self, request: Request) -> String {
-        let (engine, id) = (self.start_engine(&self.store), Mutex::new(String::new()));
+        self.interrupt_engine(self.start_engine(&self.store), request).await
+    }
+
+    pub async fn interrupt_engine(
+        &self,
+        engine: Engine<Process, Process, impl Signer>,
+        request: Request,
+    ) -> String {
+        let id = Mutex::new(String::new());
         let seen_count = self.world.lock().seen_actions.len();
         self.world.lock().mode = Mode::Outage { since: BaseHeight(u32::MAX) };
         let save_id = |event| {

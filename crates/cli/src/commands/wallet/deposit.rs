@@ -1,6 +1,6 @@
 //! `deposit` and `faucet`.
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use serde_json::json;
 use tovana_base::AdminClient;
 use tovana_client::Client;
@@ -8,7 +8,7 @@ use tovana_keys::ToBitcoin as _;
 use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Address, Amount};
 use tovana_spreadsheet::parse_amount;
-use tovana_wallet::{Kind, Payee, Request, Terms};
+use tovana_wallet::{Kind, Payee, Record, Request, Terms};
 
 use super::options::IdentityOptions;
 use super::payment::{Presentation, pay_request};
@@ -74,6 +74,19 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
 }
 
 impl Limits {
+    /// Fails if an option is given, and none of the `records` to resume is a deposit.
+    pub fn check_records(&self, records: &[Record]) -> anyhow::Result<()> {
+        let has_deposit = records.iter().any(|record| record.get_kind() == Kind::Deposit);
+        let options = [
+            ("--max-fee", self.max_fee.is_some()),
+            ("--trust-watcher", self.trust_watcher.is_some()),
+        ];
+        for (option, is_given) in options {
+            ensure!(!is_given || has_deposit, "{option} applies to a deposit, and none is resumed");
+        }
+        Ok(())
+    }
+
     pub async fn apply_trust(&self, client: &Client) {
         if let Some(watcher) = self.trust_watcher {
             client.trust_watcher(watcher).await;

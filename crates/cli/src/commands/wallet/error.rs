@@ -50,7 +50,7 @@ impl PaymentError {
     }
 }
 
-/// For an error after which the command has signed nothing.
+/// For an error after which the command has signed no payment.
 pub fn explain_refusal(error: Error) -> anyhow::Error {
     let advice = match &error {
         Error::Unreported { id } => {
@@ -73,6 +73,7 @@ pub fn explain_refusal(error: Error) -> anyhow::Error {
         Error::Client(ClientError::RequiresEra2(_)) => {
             "nothing was sent (the network's members can run `tovana upgrade`)"
         }
+        Error::AfterMerge { .. } => "the deposit was not sent",
         _ => "nothing was sent",
     };
     anyhow::Error::new(error).context(advice)

@@ -1,6 +1,6 @@
 //! `resume`, and the part of `exit` that finishes earlier withdrawals.
 
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use futures::FutureExt as _;
 use futures::stream::{self, FuturesUnordered, StreamExt as _};
 use tovana_protocol::Amount;
@@ -33,15 +33,13 @@ pub async fn resume_payments(session: &Session, arguments: Arguments) -> anyhow:
     limits.apply_trust(&session.get_client()?).await;
     if let Some(id) = id {
         let record = store.load_record(&id).await?.ok_or(tovana_wallet::Error::UnknownId(id))?;
+        limits.check_records(std::slice::from_ref(&record))?;
         let options =
             ResumeOptions { renews: is_withdrawal(&record), fee, max_fee, is_forced: false };
         return resume_record(session, &session.open_engine().await?, &record, options).await;
     }
     let records = store.list_unfinished().await?;
-    ensure!(
-        max_fee.is_none() || records.iter().any(|record| record.get_kind() == Kind::Deposit),
-        "--max-fee applies to a deposit, and none is unfinished"
-    );
+    limits.check_records(&records)?;
     // An idle wallet needs no passphrase.
     if records.is_empty() && list_untracked_withdrawals(session, &store, true).await?.is_empty() {
         return session.console.print_result(&serde_json::json!({}), "Nothing to resume.");

@@ -37,9 +37,13 @@ pub struct Session {
 
 impl Session {
     pub(super) fn new(options: Options) -> anyhow::Result<Self> {
-        // A wrong path is an error even in a command that needs no passphrase.
-        if let Some(path) = &options.passphrase_file {
-            ensure!(path.exists(), "--passphrase-file is {}, which does not exist", path.display());
+        // A wrong path is an error even in a command that does not read the file.
+        for (option, path) in
+            [("--passphrase-file", &options.passphrase_file), ("--network", &options.network)]
+        {
+            if let Some(path) = path {
+                ensure!(path.exists(), "{option} is {}, which does not exist", path.display());
+            }
         }
         let default_directory = || Some(std::env::home_dir()?.join(".tovana/wallet"));
         let directory = options.directory.clone().or_else(default_directory);
@@ -174,6 +178,10 @@ impl Session {
             return Ok(String::new());
         }
         self.read_given_passphrase()?.map_or_else(|| prompt_secret("Passphrase: "), Ok)
+    }
+
+    pub fn has_passphrase_file(&self) -> bool {
+        self.options.passphrase_file.is_some()
     }
 
     pub fn read_given_passphrase(&self) -> anyhow::Result<Option<String>> {

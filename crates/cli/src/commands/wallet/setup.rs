@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal as _};
 
 use anyhow::{Context as _, ensure};
 use serde_json::json;
-use tovana_client::{Client, Network, Wallet};
+use tovana_client::{Network, Wallet};
 use tovana_keys::{Keys, format_mnemonic, parse_mnemonic};
 use tovana_node::genesis::NETWORK_FILE_NAME;
 use tovana_node::key_file::create_secret_file;
@@ -31,6 +31,11 @@ pub struct NewArguments {
 pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyhow::Result<()> {
     let key_path = session.get_key_path();
     ensure!(!key_path.exists(), "{} already exists; pass another --wallet DIR", key_path.display());
+    // `clap` misses this conflict if `--passphrase-file` precedes the command.
+    ensure!(
+        !(arguments.no_passphrase && session.has_passphrase_file()),
+        "--no-passphrase cannot be used with --passphrase-file"
+    );
     let network = session.load_given_network()?;
     let seed = match arguments.devnet_account {
         Some(index) => derive_devnet_seed(network.as_ref(), index)?,
@@ -58,8 +63,8 @@ pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyho
         value["mnemonic"] = mnemonic.into();
     }
     session.console.print_result(&value, text)?;
-    if let Some(network) = network {
-        let wallet = Wallet::new(Client::new(network)?, Keys::from_seed(seed));
+    if network.is_some() {
+        let wallet = Wallet::new(session.get_client()?, Keys::from_seed(seed));
         Engine::open(session.open_store().await?, wallet).request_spares(1).await;
     }
     Ok(())
