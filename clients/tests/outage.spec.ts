@@ -3,6 +3,7 @@
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { parse } from "smol-toml";
+import { formatLinkUrl } from "tovana";
 import { expect, test } from "./support/fixtures.js";
 
 test.use({ devnetOptions: "--operators=5 --short-windows" });
@@ -41,13 +42,15 @@ test("the wallet follows a committee change that happened while it was closed", 
   await devnet.client.verifyReceipt(receipt);
 });
 
-test("with all operators gone, a restored wallet exits with its whole balance", async ({
+test("with all operators gone, a restored wallet exits with its whole balance, and a link too", async ({
   devnet,
   openPhone,
 }) => {
   const { wallet, mnemonic } = await devnet.createUser();
   const [sender, relative] = [await devnet.createUser(), await devnet.createUser(0n)];
   const link = await sender.wallet.createLink(80_000n, { idempotencyKey: "link" });
+  const phoneLink = await sender.wallet.createLink(60_000n, { idempotencyKey: "phone" });
+  const collector = await devnet.createUser(0n);
   await devnet.pauseOperators();
   let phone = await openPhone();
   await phone.restoreWallet(mnemonic);
@@ -61,9 +64,24 @@ test("with all operators gone, a restored wallet exits with its whole balance", 
   const currentStep = phone.page.locator("[aria-current=step]");
   // The SDK's exit of a link shares the wait for forced progress.
   const linkExit = relative.wallet.exitLink(link, relative.wallet.baseAddress);
+  let linkPhone = await openPhone();
+  await linkPhone.restoreWallet(collector.mnemonic);
+  const linkRoute = formatLinkUrl(phoneLink, "").slice(1);
+  await linkPhone.openRoute(linkRoute);
+  await linkPhone.expectText("you can still take this link's money out");
+  await linkPhone.tap("Emergency exit");
+  await linkPhone.expectText("Fee$0.99You receive$59.01");
+  await linkPhone.tap("Exit now");
+  await linkPhone.expectTitle("In progress");
+  // The exit has no connector yet, so only the unlock can continue it.
+  linkPhone = await linkPhone.restartWallet(linkRoute);
   await devnet.mineUntil(expect(currentStep).toHaveText("Waiting for the payout"));
   phone = await phone.restartWallet(new URL(phone.page.url()).hash.slice(1));
-  await devnet.mineUntil(Promise.all([phone.expectTitle("Withdrawn"), linkExit]), BLOCKS_PER_STEP);
+  const exits = [phone.expectTitle("Withdrawn"), linkPhone.expectTitle("Withdrawn"), linkExit];
+  await devnet.mineUntil(Promise.all(exits), BLOCKS_PER_STEP);
+  await linkPhone.tap("Done");
+  await linkPhone.expectText("You also have $59.01 on the main network");
+  expect((await collector.wallet.getBaseBalance()).confirmed).toBe(59_010n);
   expect((await relative.wallet.getBaseBalance()).confirmed).toBeGreaterThan(78_000n);
   const { confirmed } = await wallet.getBaseBalance();
   expect(Number(confirmed)).toBe(Math.round(Number(figure.slice(1)) * 1_000));

@@ -15,10 +15,24 @@ const compressAssets: Plugin = {
   },
 };
 
+/** The link then stays busy while the script is requested and evaluated. */
+const preloadModule: Plugin = {
+  name: "preload-module",
+  transformIndexHtml: (_, { bundle = {} }) =>
+    Object.keys(bundle)
+      .filter((name) => name.endsWith(".wasm"))
+      .map((name) => ({
+        tag: "link",
+        attrs: { rel: "preload", as: "fetch", crossorigin: true, fetchpriority: "low", href: name },
+        injectTo: "head",
+      })),
+};
+
 export default defineConfig({
   base: "./",
   plugins: [
     compressAssets,
+    preloadModule,
     VitePWA({
       // main.tsx registers the worker after the module has loaded, so that they share no bandwidth.
       injectRegister: false,

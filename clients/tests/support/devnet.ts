@@ -178,8 +178,11 @@ export class Devnet {
     return task;
   }
 
-  /** Each operator is a process group, which a child of the devnet's process leads. */
-  async pauseOperators(): Promise<void> {
+  /**
+   * Pauses the operators from `firstIndex` on. Each is a process group, which a child of the devnet's
+   * process leads.
+   */
+  async pauseOperators(firstIndex = 0): Promise<void> {
     const { stdout } = await runProgram("ps", [
       "-o",
       "pid=",
@@ -192,13 +195,13 @@ export class Devnet {
       .trim()
       .split("\n")
       .map((line) => line.trim().split(/\s+/));
+    const getIndex = (words: string[]) => Number(/\/operator-(\d+)\//.exec(words.join(" "))?.[1]);
     this.#pausedGroupIds = children
-      .filter((words) => words[2] === "operator")
+      .filter((words) => words[2] === "operator" && getIndex(words) >= firstIndex)
       .map((words) => Number(words[0]));
-    this.#runningNodes = this.network.nodes.filter((node) => node.role !== "operator");
-    expect(this.#pausedGroupIds).toHaveLength(
-      this.network.nodes.length - this.#runningNodes.length,
-    );
+    const paused = this.network.nodes.filter((node) => node.role === "operator").slice(firstIndex);
+    this.#runningNodes = this.network.nodes.filter((node) => !paused.includes(node));
+    expect(this.#pausedGroupIds).toHaveLength(paused.length);
     for (const groupId of this.#pausedGroupIds) process.kill(-groupId, "SIGSTOP");
   }
 

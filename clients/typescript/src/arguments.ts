@@ -1,5 +1,6 @@
 /** Checks of the arguments that WebAssembly would otherwise convert without an error. */
 
+import { parse } from "smol-toml";
 import { TovanaError } from "./errors.js";
 import type { Request, Row } from "./types.js";
 
@@ -53,6 +54,27 @@ export function checkOptional<T>(
 export function checkList<T>(name: string, value: T[]): T[] {
   if (!Array.isArray(value)) throw buildArgumentError(name, value, "an array");
   return value;
+}
+
+/** Returns `network.toml` as the JSON that the module reads. A parser in the module would be larger. */
+export function encodeNetwork(network: string): string {
+  const text = checkText("network", network);
+  try {
+    return encodeToml(parse(text, { integersAsBigInt: true }));
+  } catch (error) {
+    const message = `network is invalid: ${(error as Error).message}`;
+    throw new TovanaError({ code: "invalid_argument", message });
+  }
+}
+
+/** `JSON.stringify` refuses a `bigint`. */
+function encodeToml(value: unknown): string {
+  if (typeof value === "bigint") return value.toString();
+  if (Array.isArray(value)) return `[${value.map(encodeToml).join()}]`;
+  if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  const encodeField = ([name, field]: [string, unknown]) =>
+    `${JSON.stringify(name)}:${encodeToml(field)}`;
+  return `{${Object.entries(value).map(encodeField).join()}}`;
 }
 
 /** Returns the JSON that the module reads. `address` is the payee of a deposit. */

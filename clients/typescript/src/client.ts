@@ -6,6 +6,7 @@ import {
   checkList,
   checkOptional,
   checkText,
+  encodeNetwork,
 } from "./arguments.js";
 import { runCall, runSync } from "./call.js";
 import { loadModule } from "./offline.js";
@@ -51,7 +52,7 @@ export class Client {
     return new Client(
       await runCall(options, (call) =>
         native.Client.connect(
-          checkText("network", network),
+          encodeNetwork(network),
           checkCount("timeoutMs", timeoutMs),
           checkTexts("trustedCommittees", trustedCommittees),
           checkOptional("cache", cache, checkText),

@@ -2,7 +2,7 @@
 
 import * as platform from "#platform";
 import * as native from "../wasm/tovana.js";
-import { checkText } from "./arguments.js";
+import { checkText, encodeNetwork } from "./arguments.js";
 import { runSync } from "./call.js";
 import type { Link, NetworkDescription, PaymentRequest } from "./types.js";
 
@@ -26,7 +26,7 @@ export function deriveAddress(mnemonic: string): string {
 
 /** `network` is the text of `network.toml`. */
 export function describeNetwork(network: string): NetworkDescription {
-  return runSync(() => native.describeNetwork(checkText("network", network)));
+  return runSync(() => native.describeNetwork(encodeNetwork(network)));
 }
 
 /** Accepts a `tovana:` URI, and an address alone. */

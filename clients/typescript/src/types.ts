@@ -13,6 +13,8 @@ export interface NetworkDescription {
   currency: { code: string; decimals: number } | null;
   /** A base transaction is final with this many confirmations. */
   confirmationCount: number;
+  /** The most that cancelling a transfer or a withdrawal costs. */
+  maxCancellationFee: bigint;
 }
 
 export interface Account {

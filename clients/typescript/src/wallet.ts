@@ -182,15 +182,12 @@ export class Wallet {
 
   /** Withdraws a link's funds with no operator. It is safe to repeat with the same `destination`. */
   async exitLink(link: string, destination: string, options: CallOptions = {}): Promise<Operation> {
-    const store = await openAccountStore(
-      this.client,
-      parseLink(link).address,
-      this.#stateDirectory,
-    );
-    const exit = runCall<Operation>(options, (call) =>
-      this.#native.exitLink(link, checkText("destination", destination), store, call),
-    );
-    return requirePaid(await exit.finally(() => store.close()));
+    return requirePaid(await this.#runLinkExit(link, destination, false, options));
+  }
+
+  /** Makes the checks of `exitLink`, and returns the amount that its fee leaves. */
+  quoteLinkExit(link: string, destination: string, options: CallOptions = {}): Promise<Quote> {
+    return this.#runLinkExit(link, destination, true, options);
   }
 
   readLink(link: string, options: CallOptions = {}): Promise<LinkStatus> {
@@ -269,6 +266,20 @@ export class Wallet {
     const idempotencyKey = checkKey(options.idempotencyKey);
     const plan = await this.prepareOperation({ ...request, idempotencyKey }, options);
     return requirePaid(await plan.execute(options));
+  }
+
+  async #runLinkExit<T>(
+    link: string,
+    destination: string,
+    isDryRun: boolean,
+    options: CallOptions,
+  ): Promise<T> {
+    const { address } = parseLink(link);
+    const store = await openAccountStore(this.client, address, this.#stateDirectory);
+    const exit = runCall<T>(options, (call) =>
+      this.#native.exitLink(link, checkText("destination", destination), store, isDryRun, call),
+    );
+    return exit.finally(() => store.close());
   }
 
   #spendLink(link: string, isCancelling: boolean, options: CallOptions): Promise<LinkResult> {

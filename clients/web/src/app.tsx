@@ -19,7 +19,7 @@ import { WithdrawScreen } from "./screens/withdraw";
 import { hasKeystore } from "./state/keystore";
 import { startError } from "./state/network";
 import { isLink, isRequest, route } from "./state/router";
-import { session } from "./state/session";
+import { getSession, session } from "./state/session";
 import { text } from "./text/language";
 
 export function App() {
@@ -50,6 +50,8 @@ function StartScreens() {
 }
 
 function WalletScreens() {
+  const exit = getSession().payments.findLinkExit(route.value);
+  if (exit) return <PaymentScreen paymentKey={exit.key} />;
   if (isLink(route.value)) return <LinkScreen link={route.value} />;
   if (isRequest(route.value)) return <PayRequestScreen uri={route.value} />;
   const [, name, parameter = ""] = route.value.split("/");

@@ -86,7 +86,7 @@ impl NodeClient {
         request: &Request,
     ) -> Result<Body, NodeError> {
         let request = self.build_request(self.select_pool(), route, parameters, request);
-        read_json(send_request(request).await?).await
+        parse_json(&fetch_body(request).await?)
     }
 
     /// Like [`Self::call`], but asks for the receipt's custody too.
@@ -98,7 +98,7 @@ impl NodeClient {
         custody: &CustodyRequest,
     ) -> Result<ReceiptResponse, NodeError> {
         let request = self.build_request(self.select_pool(), route, parameters, request);
-        read_json(send_request(request.header(CUSTODY_HEADER, custody.to_string())).await?).await
+        parse_json(&fetch_body(request.header(CUSTODY_HEADER, custody.to_string())).await?)
     }
 
     /// Opens a route of server-sent events, on a connection of its own: unread events use up a
@@ -185,7 +185,8 @@ async fn send_request(request: RequestBuilder) -> Result<Response, NodeError> {
     if status.is_success() {
         return Ok(response);
     }
-    Err(match read_json::<ApiError>(response).await {
+    let body = crate::read_body(response, MAX_RESPONSE_BYTES).await;
+    Err(match parse_json::<ApiError>(&body.unwrap_or_default()) {
         Ok(error) => error.into(),
         Err(_) => NodeError::from_invalid(format_args!("HTTP status {status}")),
     })
@@ -213,9 +214,12 @@ async fn open_events<Event: DeserializeOwned>(
     }))
 }
 
-async fn read_json<Body: DeserializeOwned>(response: Response) -> Result<Body, NodeError> {
-    let body = crate::read_body(response, MAX_RESPONSE_BYTES).await?;
-    serde_json::from_slice(&body).map_err(NodeError::from_invalid)
+async fn fetch_body(request: RequestBuilder) -> Result<Vec<u8>, NodeError> {
+    Ok(crate::read_body(send_request(request).await?, MAX_RESPONSE_BYTES).await?)
+}
+
+fn parse_json<Body: DeserializeOwned>(body: &[u8]) -> Result<Body, NodeError> {
+    serde_json::from_slice(body).map_err(NodeError::from_invalid)
 }
 
 async fn read_frame(

@@ -5,12 +5,13 @@
 //! they agree, because a user must be able to withdraw with every operator gone. That takes
 //! every watcher whose lease is live.
 
+use std::any::Any;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use futures::StreamExt as _;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt as _, StreamExt as _, TryFutureExt as _};
 use tovana_platform::time::{Instant, sleep, timeout};
 
 use crate::api::{ApiError, ErrorCode};
@@ -34,19 +35,25 @@ pub(crate) struct Poll {
     pub timeout: Duration,
 }
 
-struct Tally<T, IsEqual> {
+/// The type of an answer is erased, so that all requests share one copy of this module's code.
+/// That makes the WebAssembly module smaller.
+type AnyAnswer = Box<dyn Any + Send>;
+type Ask<'a, 'b> = &'a (dyn Fn(NodeClient) -> BoxFuture<'b, Result<AnyAnswer, NodeError>> + Sync);
+type IsEqual<'a> = &'a (dyn Fn(&AnyAnswer, &AnyAnswer) -> bool + Sync);
+
+struct Tally<'a> {
     answer_vote_count: usize,
     refusal_vote_count: usize,
-    is_equal: IsEqual,
+    is_equal: IsEqual<'a>,
     /// The answers of the current pass over the nodes.
-    votes: Vec<Vote<T>>,
+    votes: Vec<Vote>,
     /// Each watcher's newest answer of the finished passes, by node index.
-    watcher_votes: HashMap<usize, Vote<T>>,
+    watcher_votes: HashMap<usize, Vote>,
     last_error: String,
 }
 
-struct Vote<T> {
-    answer: Result<T, ApiError>,
+struct Vote {
+    answer: Result<AnyAnswer, ApiError>,
     node_index: usize,
 }
 
@@ -66,9 +73,12 @@ impl Fanout {
 
 impl Client {
     /// Returns the first answer, for an `ask` that verifies it.
-    pub(crate) async fn ask_until_valid<T, Answer: Future<Output = Result<T, NodeError>>>(
+    pub(crate) async fn ask_until_valid<
+        T: Any + Send,
+        Answer: Future<Output = Result<T, NodeError>> + Send,
+    >(
         &self,
-        ask: impl Fn(NodeClient) -> Answer,
+        ask: impl Fn(NodeClient) -> Answer + Sync,
     ) -> Result<T, ClientError> {
         Poll::for_read(self, 1).run(self, ask, |_, _| true).await
     }
@@ -84,9 +94,12 @@ impl Client {
     }
 
     /// Returns the first answer in one pass over the nodes.
-    pub(crate) async fn ask_once<T, Answer: Future<Output = Result<T, NodeError>>>(
+    pub(crate) async fn ask_once<
+        T: Any + Send,
+        Answer: Future<Output = Result<T, NodeError>> + Send,
+    >(
         &self,
-        ask: impl Fn(NodeClient) -> Answer,
+        ask: impl Fn(NodeClient) -> Answer + Sync,
     ) -> Result<T, ClientError> {
         Poll::for_single_pass(self, 1).run(self, ask, |_, _| true).await
     }
@@ -113,24 +126,43 @@ impl Poll {
     }
 
     /// Returns an answer for which `is_equal` holds among `vote_count` nodes.
-    pub async fn run<T, Answer: Future<Output = Result<T, NodeError>>>(
+    pub async fn run<T: Any + Send, Answer: Future<Output = Result<T, NodeError>> + Send>(
         self,
         client: &Client,
-        ask: impl Fn(NodeClient) -> Answer,
-        is_equal: impl Fn(&T, &T) -> bool,
+        ask: impl Fn(NodeClient) -> Answer + Sync,
+        is_equal: impl Fn(&T, &T) -> bool + Sync,
     ) -> Result<T, ClientError> {
         self.run_with_fallback(client, ask, is_equal, |_| false).await
     }
 
     /// Like [`Self::run`]. After the timeout, an answer that `is_safe` even if it is false needs only
     /// the watchers that have answered.
-    pub async fn run_with_fallback<T, Answer: Future<Output = Result<T, NodeError>>>(
+    pub async fn run_with_fallback<
+        T: Any + Send,
+        Answer: Future<Output = Result<T, NodeError>> + Send,
+    >(
         self,
         client: &Client,
-        ask: impl Fn(NodeClient) -> Answer,
-        is_equal: impl Fn(&T, &T) -> bool,
+        ask: impl Fn(NodeClient) -> Answer + Sync,
+        is_equal: impl Fn(&T, &T) -> bool + Sync,
         is_safe: fn(&T) -> bool,
     ) -> Result<T, ClientError> {
+        let ask = |node| ask(node).map_ok(|answer| Box::new(answer) as AnyAnswer).boxed();
+        let is_equal = |left: &AnyAnswer, right: &AnyAnswer| {
+            left.downcast_ref().zip(right.downcast_ref()).is_some_and(|it| is_equal(it.0, it.1))
+        };
+        let is_safe = |answer: &AnyAnswer| answer.downcast_ref().is_some_and(is_safe);
+        let answer = self.run_passes(client, &ask, &is_equal, &is_safe).boxed().await?;
+        Ok(*answer.downcast().expect("every answer comes from `ask`"))
+    }
+
+    async fn run_passes(
+        self,
+        client: &Client,
+        ask: Ask<'_, '_>,
+        is_equal: IsEqual<'_>,
+        is_safe: &(dyn Fn(&AnyAnswer) -> bool + Sync),
+    ) -> Result<AnyAnswer, ClientError> {
         let start = Instant::now();
         let mut tally = Tally {
             answer_vote_count: self.vote_count,
@@ -142,7 +174,7 @@ impl Poll {
         };
         let (watcher_indexes, mut pass_count) = (client.directory.get_watcher_indexes(), 0);
         loop {
-            if let Some(decision) = self.run_pass(client, start, &ask, &mut tally).await {
+            if let Some(decision) = self.run_pass(client, start, ask, &mut tally).await {
                 return decision.map_err(ClientError::Refused);
             }
             let votes =
@@ -175,13 +207,13 @@ impl Poll {
         }
     }
 
-    async fn run_pass<T, Answer: Future<Output = Result<T, NodeError>>>(
+    async fn run_pass(
         self,
         client: &Client,
         start: Instant,
-        ask: impl Fn(NodeClient) -> Answer,
-        tally: &mut Tally<T, impl Fn(&T, &T) -> bool>,
-    ) -> Option<Result<T, ApiError>> {
+        ask: Ask<'_, '_>,
+        tally: &mut Tally<'_>,
+    ) -> Option<Result<AnyAnswer, ApiError>> {
         let directory = &client.directory;
         let mut rotation = directory.start_rotation(client.generate_affinity());
 
@@ -228,11 +260,11 @@ impl Poll {
 }
 
 /// Suspends or restores the node at `index`, and returns its vote unless it failed.
-fn record_answer<T>(
+fn record_answer(
     directory: &Directory,
     index: usize,
-    answer: Result<T, NodeError>,
-) -> Result<Vote<T>, NodeError> {
+    answer: Result<AnyAnswer, NodeError>,
+) -> Result<Vote, NodeError> {
     let answer = match answer {
         Ok(answer) => Ok(answer),
         Err(NodeError::Refused(refusal)) if !refusal.code.is_transient() => Err(refusal),
@@ -249,10 +281,10 @@ fn record_answer<T>(
     Ok(Vote { answer, node_index: index })
 }
 
-impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
+impl Tally<'_> {
     /// Returns the answer if this vote decides it.
-    fn add_vote(&mut self, vote: Vote<T>) -> Option<Result<T, ApiError>> {
-        let agrees = |other: &&Vote<T>| vote.agrees_with(other, &self.is_equal);
+    fn add_vote(&mut self, vote: Vote) -> Option<Result<AnyAnswer, ApiError>> {
+        let agrees = |other: &&Vote| vote.agrees_with(other, self.is_equal);
         let required_count =
             if vote.answer.is_ok() { self.answer_vote_count } else { self.refusal_vote_count };
         if 1 + self.votes.iter().filter(agrees).count() >= required_count {
@@ -264,12 +296,13 @@ impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
 
     fn has_watcher_agreement(&self) -> bool {
         let mut votes = self.watcher_votes.values();
-        votes
-            .next()
-            .is_some_and(|first| votes.all(|other| first.agrees_with(other, &self.is_equal)))
+        votes.next().is_some_and(|first| votes.all(|other| first.agrees_with(other, self.is_equal)))
     }
 
-    fn decide_by_watcher(self, elapsed: Duration) -> Result<Result<T, ApiError>, ClientError> {
+    fn decide_by_watcher(
+        self,
+        elapsed: Duration,
+    ) -> Result<Result<AnyAnswer, ApiError>, ClientError> {
         let has_agreement = self.has_watcher_agreement();
         let last_error = match self.watcher_votes.into_values().next() {
             Some(vote) if has_agreement => return Ok(vote.answer),
@@ -280,8 +313,8 @@ impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
     }
 }
 
-impl<T> Vote<T> {
-    fn agrees_with(&self, other: &Self, is_equal: impl Fn(&T, &T) -> bool) -> bool {
+impl Vote {
+    fn agrees_with(&self, other: &Self, is_equal: IsEqual<'_>) -> bool {
         match (&self.answer, &other.answer) {
             (Ok(left), Ok(right)) => is_equal(left, right),
             (Err(left), Err(right)) => left.code == right.code,
@@ -292,17 +325,17 @@ impl<T> Vote<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
     use crate::testing::{MEMBER_COUNT, build_offline_client};
 
     #[tokio::test]
     async fn proof_is_requested_once_from_each_stalled_node_with_its_own_timeout() {
-        let (client, request_count) = (build_offline_client(), Cell::new(0));
+        let (client, request_count) = (build_offline_client(), AtomicUsize::new(0));
         let ask = |_| {
-            request_count.set(request_count.get() + 1);
-            assert!(request_count.get() <= MEMBER_COUNT, "expected one pass over the nodes");
+            let earlier_count = request_count.fetch_add(1, Ordering::Relaxed);
+            assert!(earlier_count < MEMBER_COUNT, "expected one pass over the nodes");
             std::future::pending::<Result<(), NodeError>>()
         };
         let error = Poll::for_proof(&client).run(&client, ask, |(), ()| true).await.unwrap_err();

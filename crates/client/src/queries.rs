@@ -282,7 +282,10 @@ impl Client {
 
     /// Reads a route that has no proof, until `vote_count` nodes give the same answer. Pass
     /// [`Self::get_honest_threshold`] for an answer that lying operators cannot choose.
-    pub async fn read_agreed<Request: Serialize, Body: DeserializeOwned + PartialEq>(
+    pub async fn read_agreed<
+        Request: Serialize + Sync,
+        Body: DeserializeOwned + PartialEq + Send + 'static,
+    >(
         &self,
         route: &Route<Request, Body>,
         parameters: PathParameters<'_>,
@@ -304,10 +307,10 @@ impl Client {
         self.verify_receipt_response(&node, &custody, response).await
     }
 
-    async fn find_receipt<Answer: Future<Output = Result<Receipt, NodeError>>>(
+    async fn find_receipt<Answer: Future<Output = Result<Receipt, NodeError>> + Send>(
         &self,
-        fetch: impl Fn(NodeClient) -> Answer,
-        is_requested: impl Fn(&Operation) -> bool + Copy,
+        fetch: impl Fn(NodeClient) -> Answer + Sync,
+        is_requested: impl Fn(&Operation) -> bool + Copy + Send + Sync,
     ) -> Result<Option<Receipt>, ClientError> {
         let ask = |node| {
             let answer = fetch(node);

@@ -1,7 +1,7 @@
 //! The spelling of an idempotency key. The ledger compares bytes, so two texts that look the same
 //! would name two payments.
 
-use unicode_normalization::UnicodeNormalization as _;
+use crate::unicode::{Form, normalize_text};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -27,12 +27,13 @@ pub fn check_key_spelling(text: &str) -> Result<(), KeySpellingError> {
 /// Returns the form that all keys which look like `text` share. Letter case stays significant.
 pub fn normalize_key(text: &str) -> String {
     let spaced = text.chars().map(|it| if it.is_whitespace() { ' ' } else { it });
-    spaced.filter(|it| !is_invisible(*it)).nfc().collect::<String>().trim().to_owned()
+    let visible: String = spaced.filter(|it| !is_invisible(*it)).collect();
+    normalize_text(&visible, Form::Nfc).trim().to_owned()
 }
 
 /// Returns `text` in Unicode form NFD, as macOS spells a file name, if that differs from `text`.
 pub fn decompose_key(text: &str) -> Option<String> {
-    Some(text.nfd().collect()).filter(|decomposed| decomposed != text)
+    Some(normalize_text(text, Form::Nfd)).filter(|decomposed| decomposed != text)
 }
 
 /// Control characters, the soft hyphen, zero-width and directional marks, and the byte order mark.

@@ -7,6 +7,7 @@ mod key_spelling;
 mod keys;
 mod mnemonic;
 mod recipient;
+mod unicode;
 
 pub use base_address::{
     BaseAddressError, check_destination, format_base_address, parse_base_address,

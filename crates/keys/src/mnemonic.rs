@@ -2,6 +2,8 @@
 
 use bip39::Mnemonic;
 
+use crate::unicode::{Form, normalize_text};
+
 const WORD_COUNT: usize = 24;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,7 +30,8 @@ pub fn parse_mnemonic(text: &str) -> Result<[u8; 32], MnemonicError> {
     if words.len() != WORD_COUNT {
         return Err(MnemonicError::WordCount(words.len()));
     }
-    let mnemonic = Mnemonic::parse(words.join(" ")).map_err(|error| match error {
+    let normalized = normalize_text(&words.join(" "), Form::Nfkd);
+    let mnemonic = Mnemonic::parse_normalized(&normalized).map_err(|error| match error {
         bip39::Error::UnknownWord(index) => {
             MnemonicError::UnknownWord { number: index + 1, word: words[index].to_owned() }
         }

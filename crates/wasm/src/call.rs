@@ -1,6 +1,6 @@
 //! Runs one asynchronous call for JavaScript.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 
 use futures::future::{Either, select};
 use js_sys::{Function, Promise};
@@ -31,14 +31,22 @@ extern "C" {
 impl Call {
     /// Drops `task` if the caller aborts. That is safe at any step of the engine.
     pub async fn run_task<T>(&self, task: impl Future<Output = Result<T>>) -> Result<T> {
-        match select(JsFuture::from(self.aborted()), pin!(task)).await {
-            Either::Left((Ok(reason) | Err(reason), _)) => Err(Error::Thrown(reason)),
-            Either::Right((result, _)) => result,
-        }
+        self.run_pinned(pin!(task)).await
     }
 
     pub async fn run_query(&self, task: impl Future<Output = Result<Value>>) -> Result<JsValue> {
-        Ok(convert_value(&self.run_task(task).await?))
+        Ok(convert_value(&self.run_pinned(pin!(task)).await?))
+    }
+
+    /// All tasks with one type of result share its code.
+    async fn run_pinned<T>(
+        &self,
+        task: Pin<&mut (dyn Future<Output = Result<T>> + '_)>,
+    ) -> Result<T> {
+        match select(JsFuture::from(self.aborted()), task).await {
+            Either::Left((Ok(reason) | Err(reason), _)) => Err(Error::Thrown(reason)),
+            Either::Right((result, _)) => result,
+        }
     }
 
     pub fn build_listener(&self) -> impl Fn(Event) + Sync + use<> {

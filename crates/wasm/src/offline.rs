@@ -3,6 +3,7 @@
 use serde_json::json;
 use tovana_client::Network;
 use tovana_keys::{Keys, format_mnemonic, parse_mnemonic};
+use tovana_ledger::Rules;
 use tovana_wallet::{Link, PaymentRequest, json};
 use wasm_bindgen::prelude::*;
 
@@ -29,7 +30,13 @@ pub fn describe_network(text: &str) -> Result<JsValue> {
     let Network { genesis, currency, .. } = parse_network(text)?;
     let id = genesis.compute_network_id().to_string();
     let count = genesis.parameters.confirmations;
-    Ok(convert_value(&json!({ "id": id, "currency": currency, "confirmation_count": count })))
+    let fees = Rules::from_genesis(&genesis).get_fees();
+    Ok(convert_value(&json!({
+        "id": id,
+        "currency": currency,
+        "confirmation_count": count,
+        "max_cancellation_fee": fees.transfer_fee.saturating_add(fees.record_fee),
+    })))
 }
 
 #[wasm_bindgen(js_name = parsePaymentRequest)]
@@ -58,9 +65,10 @@ pub fn parse_seed(mnemonic: &str) -> Result<[u8; 32]> {
     parse_mnemonic(mnemonic).map_err(|error| Error::from_argument("mnemonic", error))
 }
 
+/// `text` is `network.toml` as JSON.
 pub fn parse_network(text: &str) -> Result<Network> {
-    let network: Network =
-        toml::from_str(text).map_err(|it| Error::from_argument("network", it))?;
+    let network: Network = serde_json::from_slice(text.as_bytes())
+        .map_err(|it| Error::from_argument("network", it))?;
     network.genesis.validate().map_err(|error| Error::from_argument("network", error))?;
     Ok(network)
 }

@@ -200,21 +200,29 @@ impl Wallet {
         .await
     }
 
-    /// `store` is that of the link's account.
+    /// `store` is that of the link's account. With `is_dry_run`, it returns only the quote.
     #[wasm_bindgen(js_name = exitLink)]
     pub async fn exit_link(
         &self,
         link: String,
         destination: String,
         store: HostStore,
+        is_dry_run: bool,
         call: Call,
     ) -> Result<JsValue> {
         let destination = parse_base_address(&destination)
             .map_err(|it| Error::from_argument("destination", it))?;
         let (link, on_event) = (link.parse()?, call.build_listener());
-        let exit =
-            self.engine.exit_link_with_store(&link, destination, JsStore::new(store), &on_event);
-        call.run_query(async { Ok(self.describe_report(exit.await?)) }).await
+        let (engine, request) =
+            self.engine.open_link_exit(&link, destination, JsStore::new(store))?;
+        call.run_query(async {
+            let plan = engine.prepare(request).await?;
+            Ok(match is_dry_run {
+                true => json!(plan.quote),
+                false => self.describe_report(engine.execute(plan, &on_event).await?),
+            })
+        })
+        .await
     }
 }
 

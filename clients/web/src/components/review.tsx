@@ -28,11 +28,12 @@ interface PaymentFormProps {
   title: string;
   buildRequest: (getField: GetField) => Request;
   children: ComponentChildren;
-  /** Shown below the form. */
+  /** Shown above and below the form. */
+  header?: ComponentChildren;
   footer?: ComponentChildren;
 }
 
-export function PaymentForm({ title, buildRequest, children, footer }: PaymentFormProps) {
+export function PaymentForm({ title, buildRequest, children, header, footer }: PaymentFormProps) {
   const review = useSignal<Review | undefined>(undefined);
   const submit = async (getField: GetField) =>
     (review.value = await prepareReview(buildRequest(getField)));
@@ -41,6 +42,7 @@ export function PaymentForm({ title, buildRequest, children, footer }: PaymentFo
       {/* The form stays mounted, so that it keeps its input when the user goes back. */}
       <div hidden={!!review.value}>
         <Screen title={title}>
+          {header}
           <Form submitLabel={text.value.continue} onSubmit={submit}>
             {children}
           </Form>
@@ -114,7 +116,11 @@ export function ReviewScreen({ review, back }: { review: Review; back?: () => vo
       />
       {row && quote.newAccountCount > 0 && <p class="muted">{labels.newAccountHint}</p>}
       {equal && <Notice>{labels.equalPayment(formatTime(equal.createdMs))}</Notice>}
-      <ErrorNotice error={action.error}>{labels.nothingSent}</ErrorNotice>
+      <ErrorNotice error={action.error}>
+        {quote.mergeFee === null
+          ? labels.nothingSent
+          : labels.depositNotSent(formatAmount(quote.mergeFee))}
+      </ErrorNotice>
       <button
         aria-busy={action.isBusy}
         onClick={() => action.run(isFailed ? prepareAgain : confirm)}

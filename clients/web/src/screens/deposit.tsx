@@ -10,23 +10,26 @@ import { text } from "../text/language";
 
 export function DepositScreen() {
   const labels = text.value;
-  const footer = (
+  const header = (
     <>
-      <h2>{labels.ownBaseAddress}</h2>
-      <p class="muted">{labels.baseAddressHint}</p>
+      <h2>{labels.depositReceiveStep}</h2>
+      <p>{labels.baseAddressHint}</p>
       <SharedCode code={getSession().wallet.baseAddress} />
-      <a class="button plain" href="#/base-payment">
-        {labels.sendBaseCoins}
-      </a>
+      <h2>{labels.depositMoveStep}</h2>
     </>
+  );
+  const footer = (
+    <a class="button plain" href="#/base-payment">
+      {labels.sendBaseCoins}
+    </a>
   );
   return (
     <PaymentForm
       title={labels.deposit}
+      header={header}
       footer={footer}
       buildRequest={(getField) => ({ kind: "deposit", amount: parseAmount(getField("amount")) })}
     >
-      <p>{labels.depositIntroduction}</p>
       <BaseCoins />
       <AmountField />
     </PaymentForm>

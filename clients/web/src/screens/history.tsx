@@ -68,7 +68,7 @@ export function EntryScreen({ cursor }: { cursor: string }) {
     <Screen title={labels.entryDetails} back="/history">
       <p class="figure">{formatAmount(change, true)}</p>
       <p class="centered">
-        <bdi>{title}</bdi>
+        <bdi>{party ? (change > 0n ? labels.fromParty : labels.toParty)(title) : title}</bdi>
       </p>
       <Details
         rows={[

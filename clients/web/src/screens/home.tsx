@@ -23,7 +23,7 @@ import { EntryList } from "./history";
 import { describePayment } from "./payment";
 
 const RECENT_ENTRY_COUNT = 5;
-const RETIRED_KEY_POLL_MS = 30_000;
+const POLL_INTERVAL_MS = 30_000;
 
 export function HomeScreen() {
   const { secrets, payments, account } = getSession();
@@ -31,7 +31,7 @@ export function HomeScreen() {
   const remainder = useQuery(
     () => readRemainder(false),
     () => secrets.retiredMnemonics.length > 0,
-    RETIRED_KEY_POLL_MS,
+    POLL_INTERVAL_MS,
   ).value;
   const actions = [
     ["send", ArrowUp, labels.send],
@@ -49,6 +49,7 @@ export function HomeScreen() {
   return (
     <Screen title="Tovana" back={false} action={settings}>
       <Balance />
+      <BaseCoinsNotice />
       <nav class="actions">
         {actions.map(([name, Icon, label]) => (
           <a key={name} href={`#/${name}`}>
@@ -96,6 +97,19 @@ export function HomeScreen() {
       </div>
       <EntryList limit={RECENT_ENTRY_COUNT} />
     </Screen>
+  );
+}
+
+/** A withdrawal to the wallet's own address would otherwise seem to have vanished. */
+function BaseCoinsNotice() {
+  const { wallet, payments } = getSession();
+  const readCoins = (signal: AbortSignal) => wallet.getBaseBalance({ signal });
+  const amount = useQuery(readCoins, () => true, POLL_INTERVAL_MS).value?.confirmed;
+  if (!amount || payments.hasOpenPayment()) return null;
+  return (
+    <a class="button plain" href="#/deposit">
+      {text.value.hasBaseCoins(formatAmount(amount))}
+    </a>
   );
 }
 

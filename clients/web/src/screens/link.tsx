@@ -11,9 +11,10 @@ import { SharedCode } from "../components/sharing";
 import { connectClient } from "../state/network";
 import { getWalletUrl } from "../state/router";
 import { getSession, session } from "../state/session";
-import { parseInput } from "../text/errors";
+import { isTransient, parseInput } from "../text/errors";
 import { formatAmount } from "../text/format";
 import { text } from "../text/language";
+import { LinkExitScreen } from "./link-exit";
 import { CreateScreen } from "./start";
 
 export function canChange({ state }: LinkStatus): boolean {
@@ -23,7 +24,7 @@ export function canChange({ state }: LinkStatus): boolean {
 export function LinkScreen({ link }: { link: string }) {
   const wallet = session.value?.wallet;
   const [labels, action] = [text.value, useAction()];
-  const view = useSignal<"summary" | "agent" | "create">("summary");
+  const view = useSignal<"summary" | "agent" | "create" | "exit">("summary");
   const result = useSignal<LinkResult | undefined>(undefined);
   /** Whether this screen has tried to collect, so that a collection by this wallet is its own. */
   const hasTried = useSignal(false);
@@ -47,10 +48,23 @@ export function LinkScreen({ link }: { link: string }) {
   const showSummary = () => (view.value = "summary");
 
   if (view.value === "create") return <CreateScreen back={showSummary} keepsRoute />;
+  if (view.value === "exit") return <LinkExitScreen link={link} back={showSummary} />;
+  const isNetworkDown =
+    isTransient(query.error ?? action.error) ||
+    session.value?.account.status.value === "unavailable";
+  const exitOffer = isNetworkDown && (
+    <>
+      <p class="muted centered">{labels.linkExitHint}</p>
+      <button class="secondary" onClick={() => (view.value = wallet ? "exit" : "create")}>
+        {labels.exit}
+      </button>
+    </>
+  );
   if (!status) {
     return (
       <Screen title={labels.link} back={wallet ? "/" : false}>
         {query.error === undefined ? <Spinner /> : <ErrorNotice error={query.error} />}
+        {exitOffer}
       </Screen>
     );
   }
@@ -75,13 +89,14 @@ export function LinkScreen({ link }: { link: string }) {
         {code}
         <ErrorNotice error={action.error} />
         <button
-          class="secondary"
+          class="plain"
           aria-busy={action.isBusy}
           onClick={() => action.run(() => spendLink(true))}
         >
           {labels.cancelLink}
         </button>
         <p class="muted centered">{labels.cancelLinkHint}</p>
+        {exitOffer}
       </Screen>
     );
   }
@@ -102,6 +117,7 @@ export function LinkScreen({ link }: { link: string }) {
       <button class="secondary" onClick={() => (view.value = "agent")}>
         {labels.showAgent}
       </button>
+      {exitOffer}
     </Screen>
   );
 }

@@ -12,8 +12,8 @@ import { SharedCode } from "../components/sharing";
 import { formatParty } from "../state/contacts";
 import { network } from "../state/network";
 import { findLinkAmount, sumAmounts, type TrackedPayment } from "../state/payments";
-import { getWalletUrl } from "../state/router";
-import { getSession } from "../state/session";
+import { getWalletUrl, replaceRoute } from "../state/router";
+import { getSession, storeLinkExit } from "../state/session";
 import { InputError } from "../text/errors";
 import { formatAmount } from "../text/format";
 import { text } from "../text/language";
@@ -36,7 +36,11 @@ export function PaymentScreen({ paymentKey }: { paymentKey: string }) {
   const isFinished = !!payment?.result;
   useEffect(() => {
     // A payment that ends in a hidden tab stays on the home screen until the user has seen it.
-    const markAsSeen = () => isFinished && !document.hidden && void payments.markAsSeen(paymentKey);
+    const markAsSeen = () => {
+      if (!isFinished || document.hidden) return;
+      void payments.markAsSeen(paymentKey);
+      if (payment.exitingLink !== undefined) void storeLinkExit(payment.exitingLink);
+    };
     markAsSeen();
     document.addEventListener("visibilitychange", markAsSeen);
     return () => document.removeEventListener("visibilitychange", markAsSeen);
@@ -161,26 +165,41 @@ function Steps({ payment: { kind, events } }: { payment: TrackedPayment }) {
 }
 
 function OpenActions({
-  payment: { key, kind, error, isRunning, isCancelling },
+  payment: { key, kind, error, isRunning, isCancelling, exitingLink },
 }: {
   payment: TrackedPayment;
 }) {
   const { payments } = getSession();
   const [labels, isConfirming] = [text.value, useSignal(false)];
   if (error === undefined) return null;
+  const forgetLinkExit = async (link: string) => {
+    await storeLinkExit(link);
+    payments.forgetPayment(key);
+    replaceRoute("/");
+  };
+  const cancelHint =
+    kind === "deposit" || kind === "base_payment"
+      ? labels.cancelBaseHint
+      : labels.cancelHint(formatAmount(network.value?.maxCancellationFee ?? 0n));
   return (
     <>
       <ErrorNotice error={error}>
         {isRunning ? labels.stillOpenRetrying : labels.stillOpen}
       </ErrorNotice>
       {!isRunning && <button onClick={() => payments.retryPayment(key)}>{labels.tryAgain}</button>}
+      {!isRunning && exitingLink !== undefined && (
+        // Another holder may have emptied the link. Opening it again can repeat the exit.
+        <button class="secondary" onClick={() => void forgetLinkExit(exitingLink)}>
+          {labels.stopFollowing}
+        </button>
+      )}
       {kind === "withdrawal" && (
         <button class="secondary" onClick={() => payments.retryPayment(key, true)}>
           {labels.exit}
         </button>
       )}
-      {isConfirming.value && !isCancelling && <Notice>{labels.cancelHint}</Notice>}
-      {!isCancelling && (
+      {isConfirming.value && !isCancelling && <Notice>{cancelHint}</Notice>}
+      {!isCancelling && exitingLink === undefined && (
         <button
           class="secondary"
           onClick={() =>

@@ -15,6 +15,14 @@ export interface Secrets {
   retiredMnemonics: string[];
   /** Whether the funds of the last retired key have yet to be moved. */
   isMovePending: boolean;
+  /** The links whose forced exit has begun, until the user has seen its outcome. */
+  exitingLinks?: LinkExit[];
+}
+
+export interface LinkExit {
+  link: string;
+  /** What the fee leaves, in decimal digits, because JSON has no `bigint`. */
+  amount: string;
 }
 
 interface Keystore {

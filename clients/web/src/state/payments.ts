@@ -1,8 +1,18 @@
 /** Follows each payment until it is paid or has failed, also after the page has been closed. */
 
 import { signal } from "@preact/signals";
-import type { CallOptions, Operation, Plan, Progress, StoredOperation, Wallet } from "tovana";
+import {
+  type CallOptions,
+  type Operation,
+  parseLink,
+  type Plan,
+  type Progress,
+  type StoredOperation,
+  TovanaError,
+  type Wallet,
+} from "tovana";
 import { isTransient } from "../text/errors";
+import type { LinkExit } from "./keystore";
 import { waitForWakeup } from "./wakeup";
 
 const RETRY_DELAY_MS = 3_000;
@@ -14,6 +24,8 @@ export type PaymentTerms = Pick<StoredOperation, "kind" | "rows">;
 
 export interface TrackedPayment extends PaymentTerms {
   key: string;
+  /** Set if it is the forced exit of this link, which pays from the link's own account. */
+  exitingLink?: string;
   /** The last event of each kind, oldest first. */
   events: Progress[];
   /** Set once the payment is paid or has failed. */
@@ -40,6 +52,11 @@ export class PaymentTracker {
 
   findPayment(key: string): TrackedPayment | undefined {
     return this.payments.value.find((payment) => payment.key === key);
+  }
+
+  /** `code` is any route. */
+  findLinkExit(code: string): TrackedPayment | undefined {
+    return this.payments.peek().find((it) => it.exitingLink?.toLowerCase() === code.toLowerCase());
   }
 
   hasOpenPayment(): boolean {
@@ -81,8 +98,32 @@ export class PaymentTracker {
     });
   }
 
+  /** Starts or continues a link's exit to the wallet's base address, and returns its key. */
+  followLinkExit({ link, amount }: LinkExit): string {
+    const key = `link-exit-${parseLink(link).address}`;
+    const rows = [{ payee: this.wallet.baseAddress, amount: BigInt(amount), reference: "" }];
+    this.#add(key, { kind: "exit", rows });
+    this.#update(key, { exitingLink: link });
+    this.retryPayment(key);
+    return key;
+  }
+
+  forgetPayment(key: string): void {
+    this.payments.value = this.payments.value.filter((payment) => payment.key !== key);
+  }
+
   /** Unlike an automatic retry, it signs an expired withdrawal again. */
   retryPayment(key: string, isForced = false): void {
+    const link = this.findPayment(key)?.exitingLink;
+    if (link !== undefined) {
+      const exit: Attempt = (options) =>
+        this.wallet.exitLink(link, this.wallet.baseAddress, options).catch((error: unknown) => {
+          if (error instanceof TovanaError && error.operation) return error.operation;
+          throw error;
+        });
+      void this.#follow(key, exit, exit);
+      return;
+    }
     if (isForced) this.#update(key, { kind: "exit" });
     void this.#follow(key, (options) => this.wallet.resumeOperation(key, { ...options, isForced }));
   }

@@ -8,6 +8,7 @@ import {
   createKeystore,
   findStoredAddress,
   hasKeystore,
+  type LinkExit,
   type Secrets,
   type UnlockedKeystore,
   unlockKeystore,
@@ -81,6 +82,15 @@ export async function updateSecrets(change: Partial<Secrets>): Promise<void> {
   session.value = { ...getSession(), secrets };
 }
 
+/** The link is a secret, so the keystore remembers its exit. Without `exit`, it forgets that. */
+export async function storeLinkExit(link: string, exit?: LinkExit): Promise<void> {
+  const secrets = await updateKeystore(getSession().key, (stored) => {
+    const others = stored.exitingLinks?.filter((it) => it.link !== link) ?? [];
+    return { ...stored, exitingLinks: exit ? [...others, exit] : others };
+  });
+  session.value = { ...getSession(), secrets };
+}
+
 /** Keeps the old key, and stores the new one before any funds move to it. */
 export async function replaceKey(mnemonic: string): Promise<void> {
   const { key } = getSession();
@@ -100,6 +110,7 @@ async function openSession(keystore: UnlockedKeystore): Promise<void> {
   const account = await AccountView.open(wallet);
   const payments = new PaymentTracker(wallet, () => account.requestRefresh());
   await payments.resumeUnfinished();
+  keystore.secrets.exitingLinks?.forEach((exit) => payments.followLinkExit(exit));
   session.value?.account.close();
   session.value = { ...keystore, wallet, account, payments };
 }

@@ -27,7 +27,8 @@ export const english = {
   createWallet: "Create a wallet",
   restoreWallet: "Restore a wallet",
   restore: "Restore",
-  passwordIntroduction: "Choose a password. It protects your money on this phone.",
+  passwordIntroduction:
+    "Choose a password. It protects your money on this phone, and nobody can reset it for you.",
   password: "Password",
   newPassword: "New password",
   repeatPassword: "Repeat the password",
@@ -56,7 +57,8 @@ export const english = {
   history: "History",
   seeAll: "See all",
   showMore: "Show more",
-  noHistory: "Your payments will appear here.",
+  noHistory:
+    "Your payments will appear here. To get money, tap Request or Add money, or open a link that someone has sent you.",
   historyTrust:
     "Several servers agree on this list. Unlike your balance, it comes with no proof that it is complete.",
   saveStatement: "Save as a spreadsheet",
@@ -97,6 +99,8 @@ export const english = {
   equalPayment: (time: string) =>
     `You started the same payment on ${time}. Confirm only if you want to pay again.`,
   nothingSent: "Nothing was sent.",
+  depositNotSent: (fee: string) =>
+    `The money was not added. Preparing your coins may have cost ${fee}, which you pay only once.`,
   confirm: {
     transfer: "Send now",
     request: "Pay now",
@@ -143,9 +147,12 @@ export const english = {
   repeatedPayment: "You had already started this payment. It was not made twice.",
   stillOpen: "This payment may still go through, so do not send it in another way.",
   stillOpenRetrying: "The wallet keeps trying, and pays only once. Do not send it again.",
+  stopFollowing: "Stop trying",
   cancelPayment: "Cancel this payment",
   confirmCancel: "Yes, cancel it",
-  cancelHint: "Cancelling costs a small fee, and the payment may go through first.",
+  cancelHint: (fee: string) =>
+    `Cancelling costs up to ${fee}, and the payment may go through first.`,
+  cancelBaseHint: "Cancelling costs one main network fee, and the payment may go through first.",
 
   requestMoney: "Request money",
   createRequest: "Create a request",
@@ -189,19 +196,24 @@ export const english = {
   linkCollectedByOther: "Someone has collected this link.",
   linkReturned: "The money is back in your balance.",
   linkCancelledBySender: "The sender has cancelled this link.",
+  linkExitHint: "If the network has stopped, you can still take this link's money out.",
+  linkAmount: "In the link",
+  youReceive: "You receive",
   linkUnfunded: "This link holds no money. Ask the sender.",
 
-  depositIntroduction: "Move money from the main network into your balance.",
+  depositReceiveStep: "1. Receive it on the main network",
+  depositMoveStep: "2. Move it into your balance",
+  hasBaseCoins: (amount: string) => `You also have ${amount} on the main network`,
   baseCoins: "On the main network",
   unconfirmedCoins: "Still arriving",
   baseCoinsTrust: "As the main network's server reports it, with no proof.",
   baseAddress: "Main network address",
   ownBaseAddress: "Your main network address",
-  baseAddressHint: "Have an exchange or another wallet pay this address first.",
+  baseAddressHint: "Have an exchange or another wallet pay this address, which is yours.",
   sendBaseCoins: "Send on the main network",
   withdrawIntroduction:
     "Move money from your balance to the main network, for example to an exchange.",
-  destinationHint: "Leave it empty to use your own.",
+  destinationHint: "Leave it empty to keep the money in this wallet, on the main network.",
   everything: "Everything",
   exit: "Emergency exit",
   exitHint: "If the network has stopped",

@@ -24,7 +24,8 @@ export const spanish: Catalog = {
   createWallet: "Crear una billetera",
   restoreWallet: "Restaurar una billetera",
   restore: "Restaurar",
-  passwordIntroduction: "Elige una contraseña. Protege tu dinero en este teléfono.",
+  passwordIntroduction:
+    "Elige una contraseña. Protege tu dinero en este teléfono, y nadie puede restablecerla por ti.",
   password: "Contraseña",
   newPassword: "Contraseña nueva",
   repeatPassword: "Repite la contraseña",
@@ -53,7 +54,8 @@ export const spanish: Catalog = {
   history: "Historial",
   seeAll: "Ver todo",
   showMore: "Mostrar más",
-  noHistory: "Tus pagos aparecerán aquí.",
+  noHistory:
+    "Tus pagos aparecerán aquí. Para recibir dinero, toca Solicitar o Depositar, o abre un enlace que te hayan enviado.",
   historyTrust:
     "Varios servidores coinciden en esta lista. A diferencia de tu saldo, no incluye una prueba de que esté completa.",
   saveStatement: "Guardar como hoja de cálculo",
@@ -94,6 +96,8 @@ export const spanish: Catalog = {
   equalPayment: (time) =>
     `Iniciaste este mismo pago el ${time}. Confirma solo si quieres pagar otra vez.`,
   nothingSent: "No se envió nada.",
+  depositNotSent: (fee) =>
+    `No se añadió el dinero. Preparar tus monedas pudo costar ${fee}, que pagas una sola vez.`,
   confirm: {
     transfer: "Enviar ahora",
     request: "Pagar ahora",
@@ -139,9 +143,12 @@ export const spanish: Catalog = {
   repeatedPayment: "Ya habías iniciado este pago. No se hizo dos veces.",
   stillOpen: "Este pago aún puede completarse, así que no lo envíes de otra forma.",
   stillOpenRetrying: "La billetera sigue intentando y paga una sola vez. No lo envíes de nuevo.",
+  stopFollowing: "Dejar de intentarlo",
   cancelPayment: "Cancelar este pago",
   confirmCancel: "Sí, cancelarlo",
-  cancelHint: "Cancelar cuesta una pequeña comisión, y el pago podría completarse antes.",
+  cancelHint: (fee) => `Cancelar cuesta hasta ${fee}, y el pago podría completarse antes.`,
+  cancelBaseHint:
+    "Cancelar cuesta una comisión de la red principal, y el pago podría completarse antes.",
 
   requestMoney: "Solicitar dinero",
   createRequest: "Crear una solicitud",
@@ -186,20 +193,25 @@ export const spanish: Catalog = {
   linkCollectedByOther: "Alguien cobró este enlace.",
   linkReturned: "El dinero volvió a tu saldo.",
   linkCancelledBySender: "Quien lo envió canceló este enlace.",
+  linkExitHint: "Si la red se detuvo, aún puedes sacar el dinero de este enlace.",
+  linkAmount: "En el enlace",
+  youReceive: "Recibes",
   linkUnfunded: "Este enlace no tiene dinero. Pregunta a quien lo envió.",
 
-  depositIntroduction: "Pasa dinero de la red principal a tu saldo.",
+  depositReceiveStep: "1. Recíbelo en la red principal",
+  depositMoveStep: "2. Pásalo a tu saldo",
+  hasBaseCoins: (amount) => `También tienes ${amount} en la red principal`,
   baseCoins: "En la red principal",
   unconfirmedCoins: "En camino",
   baseCoinsTrust: "Según el servidor de la red principal, sin prueba.",
   baseAddress: "Dirección en la red principal",
   ownBaseAddress: "Tu dirección en la red principal",
   baseAddressHint:
-    "Primero pide a una casa de cambio o a otra billetera que pague a esta dirección.",
+    "Pide a una casa de cambio o a otra billetera que pague a esta dirección, que es tuya.",
   sendBaseCoins: "Enviar en la red principal",
   withdrawIntroduction:
     "Pasa dinero de tu saldo a la red principal, por ejemplo a una casa de cambio.",
-  destinationHint: "Déjala vacía para usar la tuya.",
+  destinationHint: "Déjala vacía para conservar el dinero en esta billetera, en la red principal.",
   everything: "Todo",
   exit: "Salida de emergencia",
   exitHint: "Si la red se detuvo",

@@ -181,23 +181,23 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         destination: OutputKey,
         on_event: OnEvent<'_>,
     ) -> Result<Report, Error> {
-        self.exit_link_with_store(link, destination, MemoryStore::default(), on_event).await
+        let (engine, request) = self.open_link_exit(link, destination, MemoryStore::default())?;
+        engine.pay(request, on_event).await
     }
 
-    /// Like [`Self::exit_link`], with a `store` for the link's account. A program that passes its
-    /// own type of store compiles the engine only once.
-    pub async fn exit_link_with_store(
+    /// Returns an engine for the link's account, and the request of [`Self::exit_link`]. A program
+    /// that passes its own type of `store` compiles the engine only once.
+    pub fn open_link_exit<LinkStore: Store>(
         &self,
         link: &Link,
         destination: OutputKey,
-        store: impl Store,
-        on_event: OnEvent<'_>,
-    ) -> Result<Report, Error> {
+        store: LinkStore,
+    ) -> Result<(Engine<LinkStore, T, Keys>, Request), Error> {
         let request =
             Request::new(Kind::Exit, vec![Terms::new(Payee::Base(destination), Amount::ZERO)]);
         let request = Request { key: Some(EXIT_KEY.to_owned()), is_whole_balance: true, ..request };
         let Engine { transport, signer, .. } = self.open_link(link)?;
-        Engine::new(store, transport, signer).pay(request, on_event).await
+        Ok((Engine::new(store, transport, signer), request))
     }
 
     fn derive_link(&self, record: &Record) -> Option<Link> {
