@@ -47,6 +47,19 @@ These ran in turn on the idle EPYC, three times, over seconds 5 to 20 of `remitt
 
 The replica now has that purge. A devnet with more members than cores gives each one consensus thread. Huge pages cost 130 MiB for no clear gain. With longer blocks the guards took the freed time, and the tail grew.
 
+## The tree
+
+A loop wrote 176 Zipf keys to a tree of 2,000,000, kept five versions, and flushed the core's cache between blocks. Each cell has the medians of two runs, in µs a block, on the loaded Xeon.
+
+| Variant | Freeing | Writing and hashing |
+|---|---|---|
+| Another thread frees, as in the replica | 447; 473 | 1,296; 1,375 |
+| It also prefetches every line of a branch that it frees | 347; 373 | 1,322; 1,419 |
+| The first row with huge pages | 390; 419 | 1,233; 1,322 |
+| The first row, but the writing thread frees just before it writes | 334; 338 | 1,130; 1,142 |
+
+The second is built. The last would save 3% of a replica's time, but it adds to the leader's serial work, which limits the capacity. The same prefetch before a copy gained nothing.
+
 ## What did not help
 
 - **Another SHA-256 library for the channels' scripts**, which are a quarter of a new guard's time. A leaf took 156 ns against 154, a node 130 against 167, and a lock 331 against 387.

@@ -46,6 +46,12 @@ pub(super) fn prefetch_paths<'a>(
     }
 }
 
+/// A branch spans up to four cache lines, and moving its children reads them all.
+#[inline]
+fn prefetch_fields(subtree: &Subtree) {
+    black_box((subtree.is_hashed(), matches!(subtree.content, Content::Branch(_))));
+}
+
 fn prefetch_values(values: &[Value]) {
     black_box(values.iter().filter(|value| matches!(value, Value::Long(_))).count());
 }
@@ -68,10 +74,14 @@ pub(super) fn release_nodes(children: [Subtree; 2]) {
         batch.extend(stack.drain(stack.len().saturating_sub(BRANCHES_PER_RELEASE)..).flatten());
         batch.iter().for_each(prefetch_reference_count);
         for subtree in &batch {
-            if let Content::Bucket(bucket) = &subtree.content
-                && Arc::strong_count(&bucket.values) == 1
-            {
-                prefetch_values(&bucket.values);
+            match &subtree.content {
+                Content::Bucket(bucket) if Arc::strong_count(&bucket.values) == 1 => {
+                    prefetch_values(&bucket.values);
+                }
+                Content::Branch(children) if Arc::strong_count(children) == 1 => {
+                    children.iter().for_each(prefetch_fields);
+                }
+                _ => {}
             }
         }
         stack.extend(batch.drain(..).filter_map(|subtree| match subtree.content {
