@@ -51,6 +51,10 @@ The rules read through a trait without errors, in hundreds of places, and the gu
 settlement, the prover and the routes catch. Anywhere else it ends the task, and the process exits within a second, because the store remembers the failure.
 A stub that is opened is also checked against its digest.
 
+## Measurements
+
+MEASUREMENTS
+
 ## What was wrong
 
 - The first draft deleted every set of files but the head's. A node that loads a peer's state gets a new set, so all of its own archived snapshots would have become unreadable. A marker now keeps each set that a snapshot names.

@@ -6,6 +6,7 @@ use std::process::Command;
 use tovana_node::genesis::BASE_GENESIS_FILE_NAME;
 
 use super::{DevnetConfig, NodeAddresses, NodeId};
+use crate::aged_state::AGED_GENESIS;
 use crate::misbehaviour::CHALLENGER_SERVICES;
 
 const MAX_NODE_THREADS: usize = 8;
@@ -46,6 +47,7 @@ impl DevnetConfig {
 
     fn get_misbehaviour(&self, node: NodeId) -> Option<String> {
         match self.misbehaviours.get(&node) {
+            None if self.aged_shard_count > 0 => Some(AGED_GENESIS.to_owned()),
             given if self.has_challenging_operators || !matches!(node, NodeId::Operator(_)) => {
                 given.cloned()
             }

@@ -35,6 +35,8 @@ pub struct DevnetConfig {
     pub spare_watcher_count: usize,
     pub account_count: u64,
     pub starting_balance: Amount,
+    /// Adds 5,000 cold records to the genesis state for each unit. No node may then misbehave.
+    pub aged_shard_count: u32,
     /// `None` mines only on request. The bootstrap runs at its own pace before this applies.
     pub block_interval: Option<Duration>,
     /// The least time between two side blocks, in place of the nodes' default.
@@ -77,6 +79,7 @@ impl DevnetConfig {
             spare_watcher_count: 0,
             account_count: 1_000,
             starting_balance: Amount(1_000_000),
+            aged_shard_count: 0,
             block_interval: Some(Duration::from_secs(1)),
             side_block_interval: None,
             snapshot_interval_operations: None,

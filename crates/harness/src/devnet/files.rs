@@ -23,6 +23,7 @@ use tovana_protocol::{Amount, Role};
 use tovana_storage::{FileAccess, match_prefix, write_output_file};
 
 use super::{DevnetConfig, NodeAddresses, NodeId};
+use crate::aged_state::write_aged_state;
 
 /// Each vault costs a signing round, so `max_vault_amount` grows to keep the bootstrap short.
 const MAX_ALLOCATION_VAULTS: u64 = 32;
@@ -88,6 +89,13 @@ impl DevnetConfig {
         files.network.devnet = Some(self.get_accounts());
         files.network.base_admin_url = Some(format!("http://{}", addresses[&NodeId::Base].admin));
         files.write_to(&self.get_genesis_directory())?;
+        if self.aged_shard_count > 0 {
+            write_aged_state(
+                &files.network.genesis,
+                &self.get_genesis_directory(),
+                self.aged_shard_count,
+            )?;
+        }
         Ok(files.network)
     }
 

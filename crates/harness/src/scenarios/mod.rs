@@ -1,5 +1,6 @@
 //! Named runs on real processes. Each records a history, and checks it against the promises.
 
+mod aged_network;
 mod bank_run;
 mod bridge_surge;
 mod challenge_flood;
@@ -61,6 +62,7 @@ scenarios! {
     "forced-exit" => forced_exit::run_scenario,
     "withdrawal-surge" => withdrawal_surge::run_scenario,
     "bridge-surge" => bridge_surge::run_scenario,
+    "aged-network" => aged_network::run_scenario,
     "bank-run" => bank_run::run_scenario,
     "false-claim" => false_claim::run_scenario,
     "colluding-quorum" => colluding_quorum::run_scenario,

@@ -18,6 +18,9 @@ use crate::fixture::Fixture;
 use crate::stories::{HONEST, sign_transfer, start_network};
 use crate::worst_case::pad_transaction;
 
+/// About 4 MB.
+const SAMPLE_ACTION_COUNT: u64 = 16_384;
+
 fn log_copies(network: &mut TestNetwork, operation: Vec<u8>) {
     let count = MAX_SEGMENT_OPERATIONS.min(MAX_SEGMENT_BYTES / (operation.len() + 9));
     let segment = Segment::Operations(vec![operation; count]);
@@ -40,13 +43,14 @@ fn build_failing_certificate(network: &mut TestNetwork) -> Operation {
     operation
 }
 
-/// Logs 4 MB of actions that succeed. `build_action` takes a nonce.
-fn log_actions(
+/// Logs `count` actions that succeed. `build_action` takes a nonce.
+pub fn log_actions(
     network: &mut TestNetwork,
+    count: u64,
     mut build_action: impl FnMut(&mut TestNetwork, u64) -> Action,
 ) {
     let (key, network_id) = (Actor::User(1).derive_key(), network.config.network_id);
-    let actions = Vec::from_iter((0..16_384).map(|nonce| (nonce, build_action(network, nonce))));
+    let actions = Vec::from_iter((0..count).map(|nonce| (nonce, build_action(network, nonce))));
     let sign = |(nonce, action)| {
         encode(&Operation::from(SignedAction::sign(&network_id, &key, nonce, action)))
     };
@@ -57,7 +61,7 @@ fn log_actions(
 }
 
 /// Pays a new account under a new key.
-fn build_keyed_payment(_: &mut TestNetwork, nonce: u64) -> Action {
+pub fn build_keyed_payment(_: &mut TestNetwork, nonce: u64) -> Action {
     let key = Digest::hash_value(Domain::IdempotencyKey, &nonce);
     let kind =
         PaymentKind::Transfer { recipient: tovana_protocol::Address(key.0), amount: Amount(1) };
@@ -65,12 +69,12 @@ fn build_keyed_payment(_: &mut TestNetwork, nonce: u64) -> Action {
     Action::Pay(Payment { identity, reference: String::new(), kind }.into())
 }
 
-fn build_withdrawal(network: &mut TestNetwork, _: u64) -> Action {
+pub fn build_withdrawal(network: &mut TestNetwork, _: u64) -> Action {
     Action::Withdraw(network.build_withdrawal(Actor::User(1), Amount(1)).0.into())
 }
 
 /// Returns the CPU time of this process, which a loaded machine disturbs less than the wall time.
-fn read_cpu_seconds() -> f64 {
+pub fn read_cpu_seconds() -> f64 {
     let status = std::fs::read_to_string("/proc/self/stat").unwrap();
     let fields = status.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
     fields.map(|ticks| ticks.parse::<f64>().unwrap() / 100.0).sum()
@@ -143,9 +147,11 @@ fn measure_era(era: Era) {
         measure_height(&format!("posted {name}"), network.clone(), |it| mine_copies(it, posted));
     }
     measure_height("logged keyed payments", network.clone(), |it| {
-        log_actions(it, build_keyed_payment)
+        log_actions(it, SAMPLE_ACTION_COUNT, build_keyed_payment)
     });
-    measure_height("logged withdrawals", network.clone(), |it| log_actions(it, build_withdrawal));
+    measure_height("logged withdrawals", network.clone(), |it| {
+        log_actions(it, SAMPLE_ACTION_COUNT, build_withdrawal)
+    });
     let outpoints: Vec<_> = (0..999).map(|vout| OutPoint { txid: Txid([3; 32]), vout }).collect();
     for (name, transaction) in
         [("most outputs", large), ("most inputs", network.build_spend(&outpoints, Vec::new()))]
