@@ -9,7 +9,7 @@ use tovana_ledger::{Queries, VaultStatus, is_cold_record};
 use tovana_protocol::{
     Action, Amount, BaseHeight, Digest, Domain, Era, Payment, PaymentIdentity, PaymentKind, encode,
 };
-use tovana_prover::{ColdStores, History, HistoryError};
+use tovana_prover::{ColdStores, History, HistoryError, Position};
 use tovana_state::{ColdStore, catch_cold_error};
 
 use crate::fixture::Fixture;
@@ -112,6 +112,26 @@ fn memory_does_not_grow_with_keys_withdrawals_vaults_or_blocks() {
     });
     for (before, after) in counts[1].into_iter().zip(counts[2]) {
         assert!(after.0 <= before.0 && after.1 > before.1 + 100, "{counts:?}");
+    }
+}
+
+#[test]
+fn a_history_of_portable_snapshots_moves_its_records_and_still_replays_old_heights() {
+    let mut network = start_funded_era(Era::NEWEST);
+    run_round(&mut network, 0);
+    let migration_height = network.get_height();
+    run_round(&mut network, 1);
+    let (mut fixture, directory) = (Fixture::new(&network), TempDir::new().unwrap());
+    settle_until(&fixture.open_history().with_snapshot_interval(100), migration_height);
+    for height in [migration_height.next(), fixture.tip] {
+        let history = open_history(&mut fixture, &directory, 100);
+        assert!(history.get_head().get_height().add_blocks(10) > migration_height);
+        settle_until(&history, height);
+        assert!(history.get_head().settlement.ledger.has_cold_records());
+        for height in [BaseHeight(migration_height.0 / 2), height] {
+            let state = history.replay_to(Position::at_end(height)).unwrap();
+            assert_eq!(state.compute_digest(), fixture.settle_to(height).compute_digest());
+        }
     }
 }
 

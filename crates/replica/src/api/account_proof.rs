@@ -8,9 +8,9 @@ use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{AccountProof, AccountProofQuery, ApiError, ErrorCode};
 use tovana_ledger::{get_account_key, get_payment_record_key};
 use tovana_protocol::{Address, Digest, SideHeight};
-use tovana_state::{Key, ReadStore, Tree};
+use tovana_state::{Key, ReadStore, Tree, catch_cold_error};
 
-use crate::{Replica, View};
+use crate::{Replica, StoreError, View, run_blocking};
 
 /// Several idle block intervals.
 const NEXT_BLOCK_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -52,7 +52,10 @@ async fn prove_value(
     };
     let view = timeout(NEXT_BLOCK_TIMEOUT, find_view).await.ok();
     view.iter().try_for_each(|view| replica.chain.check_view_irrevocable(view))?;
-    let proof = view.and_then(|view| build_proof(&view, key));
+    // The path of a cold or absent key may be on disk.
+    let key = *key;
+    let proof = run_blocking(move || catch_cold_error(|| build_proof(&*view?, &key))).await;
+    let proof = proof.map_err(StoreError::from)?;
     proof.map(Json).ok_or_else(|| refuse("no certified root covers the account's newest state yet"))
 }
 

@@ -12,7 +12,7 @@ use std::io;
 use parking_lot::{Mutex, RwLock};
 
 use super::run::{Record, Run, RunId, RunWriter, parse_records};
-use super::{ColdError, ColdStore, Generation};
+use super::{ColdError, ColdStore, Generation, compute_copy_budget};
 use crate::tree::prefix::Prefix;
 use crate::tree::to_sort_key;
 
@@ -116,7 +116,7 @@ impl Lineage {
         Ok(())
     }
 
-    /// Merges the runs that are too close in size, and repairs those that needed the mirror.
+    /// Merges the runs that are too close in size if the volume has room, and repairs those that needed the mirror.
     pub fn merge_runs(&self) -> io::Result<()> {
         let Some(_guard) = self.merge_lock.try_lock() else { return Ok(()) };
         for run in self.list_runs().iter().filter(|run| run.needs_repair.load(Ordering::Relaxed)) {
@@ -130,7 +130,14 @@ impl Lineage {
         let is_too_small = |index: &usize| {
             older[*index].count_bytes() < SIZE_RATIO * count_bytes(&older[index + 1..])
         };
-        let Some(start) = (0..older.len()).find(is_too_small) else { return Ok(()) };
+        let mut starts = (0..older.len()).filter(is_too_small).peekable();
+        if starts.peek().is_none() {
+            return Ok(());
+        }
+        let budget = compute_copy_budget(self.store.get_directory())?;
+        let Some(start) = starts.find(|it| count_bytes(&older[*it..]) <= budget) else {
+            return Ok(());
+        };
         let inputs = &older[start..];
         let id = RunId { last: older[older.len() - 1].get_id().last, ..older[start].get_id() };
         let visible: Vec<_> = inputs.iter().map(|run| (Arc::clone(run), id.last)).collect();

@@ -303,6 +303,13 @@ fn remove_unfinished_files(directory: &Path) -> io::Result<()> {
     names.iter().try_for_each(|name| fs::remove_file(directory.join(name)))
 }
 
+/// Returns how many bytes a copy of runs may take on the volume of `path`. A write that filled
+/// the volume would make the node's other writes fail too, so it is half of the free space.
+fn compute_copy_budget(path: &Path) -> io::Result<u64> {
+    let volume = rustix::fs::statvfs(path)?;
+    Ok(volume.f_bavail.saturating_mul(volume.f_frsize) / 2)
+}
+
 /// Creates `directory` in an existing one, durably.
 fn create_directory(directory: &Path) -> io::Result<()> {
     match fs::create_dir(directory) {

@@ -21,7 +21,7 @@ use tempfile::NamedTempFile;
 use tovana_protocol::{Digest, FormatVersion};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::{ColdError, ColdStore, Generation, is_corruption};
+use super::{ColdError, ColdStore, Generation, compute_copy_budget, is_corruption};
 use crate::tree::prefix::Prefix;
 use crate::{Entry, Key};
 
@@ -219,6 +219,9 @@ impl Run {
     /// Writes a verified copy of the file to `path`.
     pub fn copy_to(&self, path: PathBuf) -> io::Result<()> {
         let mut file = BufWriter::new(create_temporary_file(&path)?);
+        if self.count_bytes() > compute_copy_budget(file.get_ref().path())? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let (page_count, step) = (self.count_pages(), BUFFER_BYTES / MAX_COLD_VALUE_BYTES);
         for start in (0..page_count).step_by(step) {
             file.write_all(&self.read_pages(start..page_count.min(start + step))?)?;
