@@ -53,7 +53,7 @@ A stub that is opened is also checked against its digest.
 
 ## Measurements
 
-MEASUREMENTS
+`tree_benchmark`, `cold_height_cost` and the scenario `aged-network` measure it.
 
 ## What was wrong
 
