@@ -77,4 +77,4 @@ At the later slopes a year adds at most 0.45 GB to a guard and 0.25 GB to a repl
 
 ## What is not bounded yet
 
-Cold records, the base chain, vault graphs and Reject signatures still grow on the local disk or in memory, and a node with an empty disk still replays from genesis.
+Cold records and the base chain still grew after this change. [Joining](joining.md) and [bridge records](bridge-records.md) have their own entries.

@@ -40,6 +40,20 @@ struct Node {
     segments: Option<PackId>,
 }
 
+/// Returns the root of a log of `segment_count` segments. `read_node` gets the level and the index of
+/// each of its largest complete subtrees, and of no other.
+pub fn join_peaks<E>(
+    segment_count: u64,
+    mut read_node: impl FnMut(u32, u64) -> Result<Digest, E>,
+) -> Result<Digest, E> {
+    let mut root = None;
+    for level in (0..u64::BITS).filter(|level| (segment_count >> level) & 1 == 1) {
+        let peak = read_node(level, (segment_count >> level) - 1)?;
+        root = Some(root.map_or(peak, |right| merkle::hash_node(&peak, &right)));
+    }
+    Ok(root.unwrap_or(Digest::ZERO))
+}
+
 impl ChunkTree {
     pub fn new(archive: &Archive) -> Self {
         let chunk_level = archive.get_config().chunk_segments.ilog2();
@@ -144,12 +158,7 @@ impl ChunkTree {
         archive: &Archive,
         segment_count: u64,
     ) -> Result<Digest, ArchiveError> {
-        let mut root = None;
-        for level in (0..u64::BITS).filter(|level| (segment_count >> level) & 1 == 1) {
-            let peak = self.read_merkle_node(archive, level, (segment_count >> level) - 1)?;
-            root = Some(root.map_or(peak, |right| merkle::hash_node(&peak, &right)));
-        }
-        Ok(root.unwrap_or(Digest::ZERO))
+        join_peaks(segment_count, |level, index| self.read_merkle_node(archive, level, index))
     }
 
     /// Lists the files of a chunk, and the lists that begin with it. So the chunks together name

@@ -22,7 +22,7 @@ mod scrubber;
 mod stream;
 
 pub use archive::{Archive, ArchiveError};
-pub use chunk_tree::ChunkTree;
+pub use chunk_tree::{ChunkTree, join_peaks};
 pub use config::{Config, Location, S3Location};
 pub use pack::PackId;
 pub use rows::Row;

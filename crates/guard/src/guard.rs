@@ -23,6 +23,7 @@ use crate::dispute::backup::import_backups;
 use crate::health::Health;
 use crate::payout::FrontingOffers;
 use crate::repayment::SignerPresence;
+use crate::settlement::joining::Joining;
 use crate::settlement::{GenesisLoader, SettlementHandle};
 use crate::side_chain::{LedgerSummary, SegmentSource, SideChain};
 use crate::store::{check_separate, open_peer_store, open_store};
@@ -47,6 +48,8 @@ pub struct Config {
     pub data_directory: PathBuf,
     pub mirror_directory: Option<PathBuf>,
     pub archive: tovana_archive::Config,
+    /// A node with an empty disk starts from a snapshot if that skips more base blocks than this.
+    pub max_replay_blocks: u32,
     /// The space on the volume of `data_directory` that only the guard may use.
     pub disk_reserve_bytes: u64,
     /// An operator pays a withdrawal before a final checkpoint has it only if at most this much then
@@ -114,6 +117,7 @@ pub struct Shared {
     pub graphs: GraphStore,
     pub(crate) cosigner: Cosigner,
     pub(crate) upgrader: Upgrader,
+    pub(crate) joining: Joining,
     pub(crate) signer_presence: Mutex<SignerPresence>,
     pub peers: Peers,
     pub metrics: Metrics,
@@ -164,11 +168,13 @@ impl Guard {
             min_reserve,
             &config.data_directory,
         )?;
-        let settlement =
-            block_in_place(|| SettlementHandle::open(&config, load_genesis_ledger, &base, &store))?;
+        let settlement = block_in_place(|| {
+            SettlementHandle::open(&config, load_genesis_ledger, &base, &store, &peers)
+        })?;
         let peer_store = open_peer_store(&config)?;
         import_backups(&peer_store, &config.data_directory, &network_id)?;
         let upgrader = Upgrader::open(&config, &database, &store)?;
+        let joining = Joining::new(config.max_replay_blocks);
         let Config {
             kind, network, keys, data_directory, instant_fronting_limit, drain_limit, ..
         } = config;
@@ -187,6 +193,7 @@ impl Guard {
             peer_store,
             cosigner: Cosigner::new()?,
             upgrader,
+            joining,
             signer_presence: Mutex::default(),
             base,
             broadcaster,
@@ -209,13 +216,14 @@ impl Guard {
         self.store.has_mirror() && self.store.check_mirror().is_ok()
     }
 
-    /// Completes when a store has failed. Only a restart opens it again, and a node that carried
-    /// on would look healthy while it missed Claims and moves.
+    /// Completes when a store has failed, or the node's snapshot has proved false. A node that
+    /// carried on would look healthy while it missed Claims and moves.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         tokio::select! {
             error = self.base.wait_for_failure() => anyhow!("{error}"),
             error = self.database.wait_for_failure() => anyhow!("node store: {error}"),
             error = self.settlement.wait_for_failure() => anyhow!("{error}"),
+            error = self.joining.wait_for_failure() => anyhow!("{error}"),
         }
     }
 

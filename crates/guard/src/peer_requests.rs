@@ -11,6 +11,7 @@ pub use crate::dispute::rejects::FetchRejects;
 pub use crate::dispute::relay::RelayCall;
 pub use crate::repayment::release::ProbeRelease;
 pub use crate::repayment::sharing::ShareRepays;
+pub use crate::settlement::joining::messages::{GetResults, ReadState, SignSnapshot};
 pub use crate::upgrade::calls::{
     CancelAttempt, GetConflictProofs, GetReadiness, InsertSweeps, JoinPlan, PauseSigning,
     PrepareCommit, PresignSweeps, SignCommit, SignSweeps,

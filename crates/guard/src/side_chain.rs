@@ -128,8 +128,7 @@ impl HeadVaults {
         self.signer_sets.get(digest)?.contains(signer).then_some(vault)
     }
 
-    pub(crate) fn list_signed_indexes(&self, signer: Address) -> impl Iterator<Item = VaultIndex> {
-        let indexes = self.vaults.keys().copied();
-        indexes.filter(move |index| self.find_signed_vault(&signer, *index).is_some())
+    pub(crate) fn list_signed_vaults(&self, signer: Address) -> impl Iterator<Item = &Vault> {
+        self.vaults.keys().filter_map(move |index| self.find_signed_vault(&signer, *index))
     }
 }

@@ -23,6 +23,8 @@ pub struct Config {
     pub mirror_directory: Option<PathBuf>,
     /// Where settled history goes once it has left the local window.
     pub archive: tovana_archive::Config,
+    /// See [`tovana_guard::Config::max_replay_blocks`].
+    pub max_replay_blocks: u32,
     /// The space on the volume of `data_directory` that only the guard may use.
     pub disk_reserve_bytes: u64,
     /// See [`tovana_guard::Config::instant_fronting_limit`].
@@ -84,6 +86,7 @@ impl Config {
             data_directory: self.data_directory.clone(),
             mirror_directory: self.mirror_directory.clone(),
             archive: self.archive.clone(),
+            max_replay_blocks: self.max_replay_blocks,
             disk_reserve_bytes: self.disk_reserve_bytes,
             instant_fronting_limit: self.instant_fronting_limit,
             drain_limit: self.drain_limit,

@@ -39,6 +39,9 @@ pub struct NodeStatus {
     pub import_lag_blocks: u32,
     /// Final base blocks that this node's settlement has not executed.
     pub settlement_lag_blocks: u32,
+    /// Base blocks that this node has skipped for a snapshot, and has yet to replay.
+    #[serde(default)]
+    pub skipped_blocks: u32,
     /// Of the limit at which receipts stop. Above 75, nodes ration operations.
     #[serde(default)]
     pub unsettled_data_percent: u64,
@@ -122,6 +125,7 @@ impl Context {
             (!self.health.list_failures().is_empty(), "a duty is failing"),
             (!self.base.is_synced(), "catching up with the base ledger"),
             (self.is_settlement_behind(&self.settlement.get_view()), "settlement is catching up"),
+            (self.has_channel_before_snapshot(), "replaying the history of its old channels"),
             (!replica.is_current, "catching up with the side ledger, or no quorum is up"),
             (self.channels.backups.is_restoring(), "restoring the backups that it holds for peers"),
             (replica.is_rebuilding_history, "rebuilding the history"),
@@ -161,6 +165,7 @@ impl Context {
             settlement_lag_blocks: heights
                 .finalized
                 .count_blocks_since(self.settlement.get_view().height),
+            skipped_blocks: self.count_skipped_blocks(),
             unsettled_data_percent: replica.unsettled_data_percent,
             lease_remaining_blocks: count_remaining_lease_blocks(self),
             awaited_seal: self.find_awaited_seal(),

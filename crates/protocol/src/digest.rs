@@ -64,6 +64,7 @@ pub enum Domain {
     LabelSeed = 65,
     SelectionSeed = 66,
     Seal = 67,
+    SettlementResults = 72,
     ChannelOffer = 80,
     ChannelReceipt = 81,
     ChannelBackup = 82,

@@ -11,7 +11,7 @@ use tovana_protocol::{
 use tovana_settlement::{BlockRecord, LogId, SegmentOutline, Source};
 use tovana_state::Key;
 
-use crate::HistoryError;
+use crate::{HeightResult, HistoryError, State};
 
 /// Holds only blocks whose finality signature it has verified.
 pub trait Archive: Send + Sync {
@@ -25,6 +25,12 @@ pub trait Archive: Send + Sync {
     /// the data. Returns whether it has arrived.
     fn wait_for_segments(&self, _log_root: &Digest) -> bool {
         false
+    }
+
+    /// Asks other nodes for the state after `height`, which this node has skipped. It may block for
+    /// minutes, and returns only a state with the `expected` result.
+    fn fetch_state(&self, _height: BaseHeight, _expected: HeightResult) -> Option<State> {
+        None
     }
 }
 

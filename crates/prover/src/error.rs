@@ -16,6 +16,13 @@ pub enum HistoryError {
     MissingBlock(BaseHeight),
     #[error("segment {index} of log {log_root} is not stored")]
     MissingSegment { log_root: Digest, index: u64 },
+    #[error("this node has not replayed base height {0} yet, and no peer has supplied its state")]
+    SkippedHeight(BaseHeight),
+    #[error(
+        "the snapshot of base height {adopted_height} from which this node started is false: its \
+         own replay differs at base height {height}"
+    )]
+    FalseAdoption { adopted_height: BaseHeight, height: BaseHeight },
     #[error(transparent)]
     Block(#[from] BlockError),
     #[error("{0}; check that the volume is writable and not full")]

@@ -4,7 +4,9 @@
 //! and a snapshot whenever enough work has passed. Any other state is replayed from the nearest
 //! snapshot, with the blocks and segments of an [`Archive`].
 //!
-//! Every file is a verified cache. Losing one, or failing to write it, costs only time.
+//! A history may adopt another node's state, and verify it later.
+//!
+//! Every file but the mark of an adoption is a verified cache. Losing one, or failing to write it, costs only time.
 
 mod answers;
 mod archive;
@@ -23,11 +25,13 @@ mod thread_pool;
 pub use archive::{Archive, ArchivedSegment, BlockOutline};
 pub use cold_stores::ColdStores;
 pub use error::HistoryError;
-pub use history::{GenesisLoader, History};
+pub use history::{GenesisLoader, History, Interval};
 pub use preimages::collect_step_preimages;
 pub use program::{
     UnknownProgramError, build_era_parameters, build_next_era_parameters, find_network_program,
     get_era_program,
 };
 pub use prover::Prover;
+pub use results::HeightResult;
 pub use state::{Position, State};
+pub use thread_pool::run_on_own_threads;

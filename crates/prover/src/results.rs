@@ -16,13 +16,27 @@ use crate::State;
 
 const DIRECTORY: &str = "results";
 const PAGE_HEIGHTS: u32 = 1_024;
+/// Reading a base block costs about as much as this many steps.
+const STEPS_PER_HEIGHT: u64 = 32;
 /// Version 0.1.0 kept the results here without checksums, so none of them can be trusted.
 const UNCHECKED_FILE: &str = "heights";
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct HeightResult {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeightResult {
     pub digest: Digest,
     pub step_count: u64,
+}
+
+impl HeightResult {
+    /// `state` must have just executed the last step of its height.
+    pub fn from_state(state: &State) -> Self {
+        Self { digest: state.compute_digest(), step_count: state.get_step_count() }
+    }
+
+    /// Returns the cost of replaying the height, in steps.
+    pub fn count_work(self) -> u64 {
+        self.step_count.saturating_add(STEPS_PER_HEIGHT)
+    }
 }
 
 type Page = Box<[Option<HeightResult>; PAGE_HEIGHTS as usize]>;
@@ -50,9 +64,15 @@ impl Results {
 
     /// `state` must have just executed the last step of its height.
     pub fn insert(&self, state: &State) -> HeightResult {
-        let result =
-            HeightResult { digest: state.compute_digest(), step_count: state.get_step_count() };
-        let (height, mut pages) = (state.get_height().0, self.pages.lock());
+        self.insert_result(state.get_height(), HeightResult::from_state(state))
+    }
+
+    pub fn insert_result(
+        &self,
+        BaseHeight(height): BaseHeight,
+        result: HeightResult,
+    ) -> HeightResult {
+        let mut pages = self.pages.lock();
         let page = pages.entry(height / PAGE_HEIGHTS).or_insert_with(|| Box::new([None; _]));
         page[(height % PAGE_HEIGHTS) as usize] = Some(result);
         self.unsaved_indexes.lock().insert(height / PAGE_HEIGHTS);

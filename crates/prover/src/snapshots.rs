@@ -20,7 +20,7 @@ const DIRECTORY: &str = "snapshots";
 /// The newest snapshots are all kept.
 const RECENT_COUNT: usize = 32;
 /// Of the older ones, one in this many is kept.
-const THINNING_FACTOR: usize = 8;
+pub(crate) const THINNING_FACTOR: usize = 8;
 const MAX_DISPUTED_COUNT: usize = 8;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 

@@ -9,7 +9,7 @@ use tovana_state::{Overlay, SnapshotForm, Tree, catch_cold_error};
 
 use crate::archive::ArchiveSource;
 use crate::thread_pool::run_on_pool;
-use crate::{Archive, HistoryError};
+use crate::{Archive, ColdStores, HeightResult, HistoryError};
 
 /// Between two slices, the accounts of the segments that were read ahead are loaded.
 const STEPS_PER_SLICE: u64 = 128;
@@ -141,6 +141,37 @@ impl State {
             &(FormatVersion::V1, self.step_count, header, header.compute_digest()),
         )?;
         self.get_trees().into_iter().try_for_each(|tree| tree.write_snapshot_as(form, &mut writer))
+    }
+
+    /// Writes the state for [`Self::receive_snapshot`]: its header, its step count, and both trees.
+    pub fn send_snapshot(&self, mut writer: impl Write) -> io::Result<()> {
+        borsh::to_writer(&mut writer, &(self.compute_header(), self.step_count))?;
+        self.settlement.ledger.write_snapshot(&mut writer)?;
+        self.settlement.records.write_snapshot(writer)
+    }
+
+    /// Reads a state from a source that is not trusted. Fails within a few megabytes of the first
+    /// byte that does not belong to the state with the `expected` result.
+    pub fn receive_snapshot(
+        mut reader: impl Read,
+        expected: HeightResult,
+        cold_stores: &ColdStores,
+    ) -> io::Result<Self> {
+        let (header, step_count): (StateHeader, _) =
+            borsh::BorshDeserialize::deserialize_reader(&mut reader)?;
+        let actual = HeightResult { digest: header.compute_digest(), step_count };
+        if actual != expected || !header.cursor.is_finished() {
+            return Err(io::Error::other(format!(
+                "the state is {actual:?}; expected {expected:?}"
+            )));
+        }
+        let mut receive_tree = |empty: Tree, root| {
+            empty.receive_related_snapshot(&mut reader, root).map_err(io::Error::other)
+        };
+        let [ledger, records] = cold_stores.create_trees();
+        let ledger = receive_tree(ledger, header.ledger_root)?;
+        let records = receive_tree(records, header.records_root)?;
+        Ok(Self { settlement: Settlement { ledger, records, cursor: header.cursor }, step_count })
     }
 
     pub(crate) fn read_snapshot(

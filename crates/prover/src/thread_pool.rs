@@ -3,6 +3,7 @@
 //! One such job can fill a pool for seconds, and `rayon` has no priorities. On the global pool it
 //! would hold up the signatures and the state root of every block meanwhile.
 
+use std::cell::Cell;
 use std::sync::LazyLock;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -19,9 +20,25 @@ static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
         .expect("cannot start the threads of settlement")
 });
 
+thread_local! {
+    /// Set on the threads of [`run_on_own_threads`].
+    static IS_SEPARATE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `work`, and whatever it executes or loads, on `thread_count` new threads. So a long job that
+/// another node chooses cannot take the threads of settlement and of moves.
+pub fn run_on_own_threads<T: Send>(thread_count: usize, work: impl FnOnce() -> T + Send) -> T {
+    let builder = ThreadPoolBuilder::new().num_threads(thread_count);
+    let builder =
+        builder.thread_name(|_| "replay".to_owned()).start_handler(|_| IS_SEPARATE.set(true));
+    builder.build().expect("cannot start the threads of a replay").install(work)
+}
+
 /// Blocks until `work` returns. It must take no lock that is held around another such call.
 pub(crate) fn run_on_pool<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    if rayon::current_thread_index().is_none() {
+    if IS_SEPARATE.get() {
+        return work();
+    } else if rayon::current_thread_index().is_none() {
         return POOL.install(work);
     }
     // A worker of another pool would run that pool's jobs meanwhile, under its caller's locks.

@@ -6,22 +6,32 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tovana_archive::Archive;
+use tovana_ledger::schedule::LogPosition;
 use tovana_protocol::{BaseHeight, Digest, Genesis, SecretKey, Segment};
 use tovana_state::Tree;
 use tovana_transport::peer::Peer;
 
 use crate::Interceptor;
 
-/// Returns settlement's ledger state after a base height at which forced progress ended.
+/// Returns settlement's ledger state after a base height.
 pub type SettledLedger = Arc<dyn Fn(BaseHeight) -> BoxFuture<'static, Tree> + Send + Sync>;
 
 /// Returns at least the first of a range of segments, which ends the settled log with a given root.
 pub type SettledSegments =
     Arc<dyn Fn(Digest, Range<u64>) -> BoxFuture<'static, Vec<Segment>> + Send + Sync>;
+
+/// The state of the node's own settlement after a base block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SettledState {
+    pub height: BaseHeight,
+    pub ledger_root: Digest,
+    pub position: LogPosition,
+}
 
 /// Builds the state that `write_genesis_state` produces. It may block. Its argument is an empty
 /// tree with the node's cold store, for a test that reads a larger state from a snapshot.

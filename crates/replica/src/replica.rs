@@ -23,7 +23,8 @@ use crate::runtime;
 use crate::sync::Peers;
 use crate::tasks::{FailureSignal, Tasks};
 use crate::{
-    Config, Failure, SettledLedger, SettledSegments, StoreError, SubmitError, View, run_blocking,
+    Config, Failure, SettledLedger, SettledSegments, SettledState, StoreError, SubmitError, View,
+    run_blocking,
 };
 
 const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -140,6 +141,12 @@ impl Replica {
         self.chain.settled_position.send_if_modified(|current| {
             current.replace(position.clone()).is_none_or(|previous| previous != position)
         });
+    }
+
+    /// Lets a replica that is behind `state` continue from it, and download the log before it later.
+    /// Call [`Self::set_takeovers`] first.
+    pub fn offer_settled_state(&self, state: SettledState) {
+        self.chain.settled_state.send_replace(Some(state));
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {

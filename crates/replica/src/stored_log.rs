@@ -74,8 +74,7 @@ impl StoredLog {
         log_root: Digest,
         segment_count: u64,
     ) -> Result<bool, StoreError> {
-        let extent = self.log.get_extent().clone();
-        let has_root = extent.has_root(segment_count) || segment_count <= extent.count_contiguous();
+        let has_root = self.log.get_extent().has_root(segment_count);
         Ok(has_root && self.log.compute_root(segment_count)? != log_root)
     }
 
@@ -106,7 +105,10 @@ impl StoredLog {
         start: u64,
     ) -> Result<Vec<(Segment, merkle::Proof)>, StoreError> {
         collect_segments(start, |index| {
-            if index < segment_count && self.follows_log(log_root, segment_count)? {
+            if index < segment_count
+                && self.has_segment(index)
+                && self.follows_log(log_root, segment_count)?
+            {
                 let segment = self.log.read_segment(index)?;
                 return Ok(Some((segment, self.log.prove_segment(index, segment_count)?)));
             }
@@ -114,15 +116,14 @@ impl StoredLog {
         })
     }
 
-    fn count_stored_segments(&self) -> u64 {
-        self.log.get_extent().count_contiguous()
+    fn has_segment(&self, index: u64) -> bool {
+        self.log.get_extent().has_segments(index..index.saturating_add(1))
     }
 }
 
 impl CertifiedLog for StoredLog {
     fn follows_log(&self, log_root: Digest, segment_count: u64) -> Result<bool, StoreError> {
-        Ok(segment_count <= self.count_stored_segments()
-            && self.log.compute_root(segment_count)? == log_root)
+        self.log.has_prefix(segment_count, log_root)
     }
 
     fn get_head(&self) -> Result<Option<CertifiedHeader>, StoreError> {
@@ -150,6 +151,9 @@ impl CertifiedLog for StoredLog {
     }
 
     fn read_digests(&self, range: Range<u64>) -> Result<Vec<Digest>, StoreError> {
+        if !self.log.get_extent().has_segments(range.clone()) {
+            return Err(StoreError::Missing { kind: "segment", index: range.start });
+        }
         self.log.read_digests(range)
     }
 }
@@ -166,7 +170,7 @@ impl Replica {
 
     /// Whether every action in segment `index` of the followed log has a valid signature.
     pub fn has_valid_signatures(&self, index: u64) -> Result<bool, StoreError> {
-        let is_stored = index < self.get_stored_log().count_stored_segments();
+        let is_stored = self.get_stored_log().has_segment(index);
         Ok(is_stored && !self.chain.log.has_invalid_signature(index)?)
     }
 }

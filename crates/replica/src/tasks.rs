@@ -1,9 +1,10 @@
-//! The tasks of a replica. They stop together for a rollback, a takeover or a repair of the index,
-//! and then start from the new head.
+//! The tasks of a replica. They stop together for a rollback, a takeover, a jump or a repair of the
+//! index, and then start from the new head.
 
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::sync::SetOnce;
@@ -22,6 +23,8 @@ use crate::runtime;
 use crate::sync::{self, Peers};
 use crate::{ConsensusConfig, Failure, StoreError, custody, maintenance, mempool, statements};
 
+const JUMP_TIMEOUT: Duration = Duration::from_secs(30);
+
 pub struct Tasks {
     pub chain: Arc<Chain>,
     pub peers: Peers,
@@ -34,6 +37,7 @@ pub struct Tasks {
 enum Interruption {
     Fork { settled_height: SideHeight },
     Takeover(Box<TakeoverRecord>),
+    SettledJump(Box<sync::SettledJump>),
     DamagedIndex,
 }
 
@@ -106,6 +110,9 @@ impl Tasks {
                     self.chain.roll_back(settled_height).boxed()
                 }
                 Interruption::Takeover(record) => self.chain.apply_takeover(*record).boxed(),
+                Interruption::SettledJump(jump) => {
+                    sync::jump_to_settled_state(&self.chain, &self.peers, *jump).boxed()
+                }
                 Interruption::DamagedIndex => self.chain.repair_index().boxed(),
             };
             self.failure.run_task("rollback", &cancellation, recovery).await?;
@@ -117,10 +124,22 @@ impl Tasks {
             height = sync::wait_for_fork(&self.chain, &self.peers) => {
                 Interruption::Fork { settled_height: height? }
             }
-            record = self.chain.wait_for_takeover() => Interruption::Takeover(record.into()),
+            record = self.wait_for_takeover() => Interruption::Takeover(record.into()),
+            jump = sync::wait_for_settled_jump(&self.chain, &self.peers) => {
+                Interruption::SettledJump(jump.into())
+            }
             result = self.chain.index.wait_for_damage() => result.map(|()| Interruption::DamagedIndex)?,
             error = self.wait_for_replaceable_log() => return Err(error),
         })
+    }
+
+    /// A jump past a takeover gets the first try, since it spares the copy of the log before it.
+    async fn wait_for_takeover(&self) -> TakeoverRecord {
+        let record = self.chain.wait_for_takeover().await;
+        if sync::is_settled_jump_due(&self.chain) {
+            runtime::sleep(JUMP_TIMEOUT).await;
+        }
+        record
     }
 
     /// Returns once the log is corrupt and a quorum is up. In an outage, the log may be the only

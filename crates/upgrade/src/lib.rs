@@ -29,4 +29,4 @@ pub use decision::{Decision, Outcome, SignedSweep};
 pub use error::UpgradeError;
 pub use inventory::{Inventory, OldVault, View};
 pub use participant::{Consent, Participant};
-pub use plan::{Coin, MAX_SWEEPS, Plan, get_abort_height};
+pub use plan::{Coin, MAX_SWEEPS, MAX_SWEPT_VAULTS, Plan, get_abort_height};

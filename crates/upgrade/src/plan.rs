@@ -24,6 +24,8 @@ pub const MAX_SWEEPS: usize = 8_192;
 const TARGET_SHARED_SWEEPS: usize = 1_024;
 /// One input is the connector.
 const MAX_SWEEP_VAULTS: usize = MAX_DEPOSIT_INPUTS - 1;
+/// The most free vaults with which a network can upgrade.
+pub const MAX_SWEPT_VAULTS: usize = MAX_SWEEPS * MAX_SWEEP_VAULTS;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Plan {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use tovana_client::Network;
 use tovana_dispute::{Outcome, Transcript};
 use tovana_guard::dispute::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
+use tovana_guard::settlement::DEFAULT_MAX_REPLAY_BLOCKS;
 use tovana_node::genesis::BALANCES_FILE_NAME;
 use tovana_node::{Config, Node, NodeKind};
 use tovana_protocol::Address;
@@ -36,6 +37,9 @@ pub struct Arguments {
     /// The space on the volume of --data-dir that is kept for the game. The default is 1024.
     #[arg(long, value_name = "MIB", env = "TOVANA_DISK_RESERVE_MIB")]
     disk_reserve_mib: Option<u32>,
+    /// Start from a signed snapshot, if that skips more base blocks than this.
+    #[arg(long, value_name = "BLOCKS", default_value_t = DEFAULT_MAX_REPLAY_BLOCKS)]
+    max_replay_blocks: u32,
     /// The cosigning watcher to borrow from. By default, the first that has a spare channel.
     #[arg(long, value_name = "ADDRESS")]
     lender: Option<Address>,
@@ -49,6 +53,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
         data_directory: arguments.data_dir,
         mirror_directory: None,
         archive: Default::default(),
+        max_replay_blocks: arguments.max_replay_blocks,
         disk_reserve_bytes: compute_reserve_bytes(arguments.disk_reserve_mib),
         instant_fronting_limit: Default::default(),
         drain_limit: None,

@@ -10,6 +10,7 @@ use serde::Deserialize;
 use tovana_archive::Location;
 use tovana_client::Network;
 use tovana_guard::disk_space::DEFAULT_RESERVE_BYTES;
+use tovana_guard::settlement::DEFAULT_MAX_REPLAY_BLOCKS;
 use tovana_node::genesis::BALANCES_FILE_NAME;
 use tovana_node::{Config, Node, NodeKind, ReplicaProcess, Tuning};
 use tovana_protocol::{Amount, Role};
@@ -74,6 +75,10 @@ struct Options {
     #[arg(skip)]
     #[serde(default)]
     archive: Vec<Location>,
+    /// A node with an empty disk starts from a signed snapshot, if that skips more base blocks than
+    /// this. A cosigning watcher never does [default: 2880]
+    #[arg(long, value_name = "BLOCKS")]
+    max_replay_blocks: Option<u32>,
     /// The space on the volume of data_dir that only the guard may use, so that a full disk stops
     /// no dispute. The replica stops when no more is left. The default is 1024.
     #[arg(long, value_name = "MIB", env = "TOVANA_DISK_RESERVE_MIB")]
@@ -169,6 +174,7 @@ impl Options {
             archive_window_blocks: self.archive_window_blocks.or(file.archive_window_blocks),
             archive_chunk_segments: self.archive_chunk_segments.or(file.archive_chunk_segments),
             archive: file.archive.into_iter().map(|location| location.resolve_path(path)).collect(),
+            max_replay_blocks: self.max_replay_blocks.or(file.max_replay_blocks),
             disk_reserve_mib: self.disk_reserve_mib.or(file.disk_reserve_mib),
             listen: self.listen.or(file.listen),
             tls_file: self.tls_file.or(resolve(file.tls_file)),
@@ -199,6 +205,7 @@ impl Options {
                 window_blocks: self.archive_window_blocks.unwrap_or(defaults.window_blocks),
                 chunk_segments: self.archive_chunk_segments.unwrap_or(defaults.chunk_segments),
             },
+            max_replay_blocks: self.max_replay_blocks.unwrap_or(DEFAULT_MAX_REPLAY_BLOCKS),
             disk_reserve_bytes: compute_reserve_bytes(self.disk_reserve_mib),
             instant_fronting_limit: self.instant_fronting_limit.unwrap_or_default(),
             drain_limit: self.drain_limit,

@@ -68,10 +68,13 @@ fn format_summary(status: &NodeStatus) -> String {
         Some(reason) => format!("NO: {reason}"),
         None => format_flag(status.is_ready),
     };
-    let base_height = format!(
+    let mut base_height = format!(
         "{} (final blocks not imported: {}, not settled: {})",
         status.base_tip_height, status.import_lag_blocks, status.settlement_lag_blocks
     );
+    if status.skipped_blocks > 0 {
+        base_height += &format!("; {} to replay behind the snapshot", status.skipped_blocks);
+    }
     let base_balance = format!(
         "{} (spare {}, fee reserve {}, fee rate {})",
         status.base_balance, status.spare_coins, status.required_fee_reserve, status.base_fee_rate

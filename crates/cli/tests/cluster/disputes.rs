@@ -141,7 +141,7 @@ async fn defeat_false_claim(fixture: Fixture) {
     assert_passed(report);
 }
 
-async fn bond_watcher(devnet: &Devnet, client: &Client, node: NodeId) -> anyhow::Result<()> {
+pub async fn bond_watcher(devnet: &Devnet, client: &Client, node: NodeId) -> anyhow::Result<()> {
     let mut wallet =
         Wallet::new(client.clone(), devnet.config.get_accounts().derive_account_keys(0));
     wallet.transfer(devnet.get_address(node), devnet.config.starting_balance).await?;

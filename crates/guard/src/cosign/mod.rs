@@ -4,6 +4,7 @@ mod checks;
 mod environment;
 mod migration;
 mod permits;
+mod pruning;
 pub(crate) mod recovery;
 mod signer;
 mod store;
@@ -23,7 +24,7 @@ use tokio::sync::SetOnce;
 use tovana_bridge::presign::{Config, Signer};
 pub use workers::run_job;
 
-use crate::{Guard, Service};
+use crate::{Guard, NodeKind, Service};
 
 /// The state that the services of this module share.
 pub(crate) struct Cosigner {
@@ -66,7 +67,10 @@ impl Guard {
                 && !self.settlement.data.has_archive_fault(),
             missing_graph_count: self.count_missing_graphs(),
         };
-        self.cosigner.signer.get().filter(|_| readiness.can_sign())
+        // A forged balance in a snapshot would let its owner take the vaults that a watcher signs.
+        let trusts_snapshot =
+            self.kind == NodeKind::Watcher && self.get_snapshot_height().is_some();
+        self.cosigner.signer.get().filter(|_| readiness.can_sign() && !trusts_snapshot)
     }
 }
 
@@ -76,6 +80,7 @@ pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
         Service::from_task("presign-start", recovery::start_signer),
         Service::from_task("graph-recovery", recovery::scan_for_missing_graphs)
             .with_routes(recovery::build_routes(guard)),
+        Service::from_task("graph-pruner", pruning::prune_graphs),
     ];
     services.extend(permits::build_services(guard));
     services

@@ -21,14 +21,16 @@ use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 use tovana_bridge::presign::{BatchGraph, Config, MAX_MESSAGE_BYTES, Record, Reservation, Signer};
+use tovana_chain::ToBitcoin as _;
+use tovana_dispute::FinalizedChain as _;
 use tovana_ledger::Queries;
-use tovana_protocol::{Address, VaultIndex};
+use tovana_protocol::{Address, BaseHeight, Vault, VaultIndex};
 use tovana_state::Tree;
 
 use super::build_config;
 use super::environment::get_roster;
 use super::workers::run_job;
-use crate::dispute::build_blocking_route;
+use crate::dispute::{ChainView, build_blocking_route};
 use crate::health::Duty;
 use crate::peer::PeerRequest;
 use crate::registry::is_disk_stale;
@@ -120,6 +122,8 @@ pub(super) async fn scan_for_missing_graphs(guard: Guard) -> anyhow::Result<()> 
             sleep(MIN_RETRY_DELAY).await;
             run_blocking(&guard, |guard| Ok(guard.graphs.reload()?)).await?;
         }
+        // Every signer deletes the graph of a spent vault, which only a current base chain shows.
+        guard.base.wait_until_synced().await;
         recover_graphs(&guard).await?;
         run_blocking(&guard, |guard| Ok(guard.graphs.repair_reservation()?)).await?;
         interval = (interval * 2).min(MAX_SCAN_INTERVAL);
@@ -174,10 +178,14 @@ fn has_enough_answers(guard: &Guard, answered: &BTreeSet<Address>) -> bool {
 
 async fn recover_graphs(guard: &Guard) -> anyhow::Result<()> {
     let [unsettled, settled] = run_blocking(guard, |guard| {
-        let head_vaults = guard.side_chain.get_head_vaults();
-        let indexes = head_vaults.list_signed_indexes(guard.keys.get_address());
-        let unsettled = indexes.filter(|index| !guard.graphs.has_graph(*index)).collect();
-        Ok([unsettled, list_missing_vaults(guard, &guard.settlement.get_view().ledger)])
+        let (head_vaults, view) = (guard.side_chain.get_head_vaults(), guard.settlement.get_view());
+        let unsettled = head_vaults.list_signed_vaults(guard.keys.get_address()).cloned();
+        let head_height = guard.side_chain.get_head().imported_height;
+        let settled = list_signed_vaults(guard, &view.ledger);
+        Ok([
+            select_missing_vaults(guard, unsettled, head_height)?,
+            select_missing_vaults(guard, settled, view.ledger.get_imported_height())?,
+        ])
     })
     .await?;
     let report_missing = || {
@@ -212,18 +220,36 @@ async fn recover_graphs(guard: &Guard) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn list_missing_vaults(guard: &Guard, state: &Tree) -> BTreeSet<VaultIndex> {
+/// Returns the indexes of those of `vaults` that need a graph, and have none. They are live in a ledger
+/// that has imported `imported_height`, which may be long before their graphs were pruned.
+fn select_missing_vaults(
+    guard: &Guard,
+    vaults: impl Iterator<Item = Vault>,
+    imported_height: BaseHeight,
+) -> anyhow::Result<BTreeSet<VaultIndex>> {
+    let (chain, mut indexes) = (ChainView::new(guard), BTreeSet::new());
+    let may_be_pruned = chain.height.count_blocks_since(imported_height)
+        > guard.genesis.parameters.certificate_lifetime;
+    for Vault { index, outpoint, .. } in vaults.filter(|it| !guard.graphs.has_graph(it.index)) {
+        // Only the graph shows whether an unfunded deposit has been conflicted since.
+        let is_funded = || guard.base.get_confirmation(&outpoint.txid.to_bitcoin());
+        if chain.find_spender(outpoint)?.is_none() && (!may_be_pruned || is_funded()?.is_some()) {
+            indexes.insert(index);
+        }
+    }
+    Ok(indexes)
+}
+
+fn list_signed_vaults(guard: &Guard, state: &Tree) -> impl Iterator<Item = Vault> {
     let mut is_signer_by_set = BTreeMap::new();
     (state.list_registered_vaults().chain(state.list_free_vaults()))
         .chain(state.list_assigned_vaults())
-        .filter(|record| !guard.graphs.has_graph(record.vault.index))
-        .filter(|record| {
+        .filter(move |record| {
             *is_signer_by_set.entry(record.signer_set).or_insert_with(|| {
                 state.get_signers(&record.signer_set).contains(&guard.keys.get_address())
             })
         })
-        .map(|record| record.vault.index)
-        .collect()
+        .map(|record| record.vault)
 }
 
 /// Moves a peer that fails to the back of `peers`, so that it costs one timeout, not one a batch.

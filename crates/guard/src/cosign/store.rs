@@ -61,9 +61,10 @@ impl GraphStore {
         Ok(self.get_graph(index)?.and_then(|graph| graph.get_repay_signature(claimant, index)))
     }
 
-    /// Returns an index above that of every stored vault.
-    pub fn get_next_vault_index(&self) -> VaultIndex {
-        VaultIndex(self.ranges.read().last_key_value().map_or(0, |(_, &end)| end))
+    /// Whether a stored batch has one of `indexes`, even if its graph is lost.
+    pub(crate) fn has_batch_in(&self, indexes: std::ops::Range<u32>) -> bool {
+        let ranges = self.ranges.read();
+        ranges.range(..indexes.end).next_back().is_some_and(|(_, end)| *end > indexes.start)
     }
 
     /// Lists the indexes of each stored batch from `start` on.
@@ -89,6 +90,16 @@ impl GraphStore {
         };
         self.last_graph.lock().clone_from(&graph);
         Ok(graph)
+    }
+
+    /// Deletes the graph of the batch that holds the vault. The highest reservation stays, so none of
+    /// its indexes is signed again.
+    pub(super) fn remove_graph(&self, index: VaultIndex) -> Result<(), StoreError> {
+        let _reload_lock = self.reload_lock.read();
+        let Some(key) = self.find_batch(index) else { return Ok(()) };
+        self.store.remove(GRAPHS, &key)?;
+        self.ranges.write().remove(&key.0);
+        Ok(())
     }
 
     /// Returns the first index of each batch whose graph has no readable copy.

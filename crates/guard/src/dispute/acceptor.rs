@@ -13,7 +13,7 @@ use tovana_dispute::{ChannelPhase, FinalizedChain as _};
 use tovana_keys::ToBitcoin as _;
 use tovana_ledger::Rules;
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{Address, Member, Signature, VaultIndex};
+use tovana_protocol::{Address, Member, Parameters, Signature, VaultIndex};
 
 use super::backup::replicate_accepted;
 use super::chain_view::ChainView;
@@ -26,6 +26,8 @@ use super::roles::{
     ChallengerRole, check_channel_capacity, find_role, get_member, get_next_vault_index,
 };
 
+use crate::peer::PeerError;
+use crate::settlement::joining::get_snapshot_age_blocks;
 use crate::{Guard, Service, peer};
 use tovana_transport::run_blocking;
 
@@ -35,6 +37,7 @@ const MAX_PAGES_AHEAD: u32 = 8;
 const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 /// A graph takes a few megabytes. A confirmation whose graph was evicted compiles it again.
 const MAX_CACHED_GRAPHS: usize = 4;
+const OUTDATED_OFFER_REASON: &str = "the offer starts before this node's snapshot";
 
 /// Compiling a channel takes a core and tens of megabytes. Each challenger's setups are in one
 /// queue, which also makes the check of its channel count atomic.
@@ -157,6 +160,36 @@ pub async fn verify_offer(guard: &Guard, claimant: &Member, offer: &Offer) -> an
     .await
 }
 
+/// This node could defend such a channel only with states from its peers.
+fn check_start_height(guard: &Guard, offer: &Offer) -> anyhow::Result<()> {
+    let start_height = offer.terms.statement.start_height;
+    ensure!(
+        guard.get_snapshot_height().is_none_or(|height| height <= start_height),
+        "{OUTDATED_OFFER_REASON}: start_height is {start_height}"
+    );
+    Ok(())
+}
+
+/// Whether `error` is the refusal of a claimant that has started from a later snapshot than `offer`.
+/// That is nobody's fault, and the challenger makes a new offer. A snapshot has a least age, so no
+/// claimant can refuse a fresh offer in this way.
+pub(super) fn is_offer_outdated(guard: &Guard, offer: &Offer, error: &anyhow::Error) -> bool {
+    // The tip, because the claimant's final height may be a few blocks ahead of this node's.
+    let age_blocks =
+        guard.base.get_tip_height().count_blocks_since(offer.terms.statement.start_height);
+    is_valid_snapshot_refusal(&guard.genesis.parameters, age_blocks, error)
+}
+
+fn is_valid_snapshot_refusal(
+    parameters: &Parameters,
+    offer_age_blocks: u32,
+    error: &anyhow::Error,
+) -> bool {
+    offer_age_blocks > get_snapshot_age_blocks(parameters)
+        && matches!(error.downcast_ref(), Some(PeerError::Refused { reason, .. })
+            if reason.starts_with(OUTDATED_OFFER_REASON))
+}
+
 /// A channel on a spent root counts toward no limit, and its game may be over.
 fn check_root(chain: &ChainView, offer: &Offer) -> anyhow::Result<()> {
     let root = offer.terms.statement.channel_root;
@@ -170,6 +203,7 @@ async fn open_channel(
     sender: Address,
     OpenChannel { offer }: OpenChannel,
 ) -> anyhow::Result<Acceptance> {
+    check_start_height(&guard, &offer)?;
     verify_offer(&guard, &get_member(&guard, &guard.keys.get_address())?, &offer).await?;
     let (queue, shared) = (queues.select_setup_queue(&guard, &offer), queues.clone());
     run_signing_job(&guard, queue, sender, move |guard, chain| {
@@ -188,6 +222,7 @@ async fn confirm_channel(
     sender: Address,
     request: ConfirmChannel,
 ) -> anyhow::Result<ChannelReceipt> {
+    check_start_height(&guard, &request.offer)?;
     verify_offer(&guard, &get_member(&guard, &guard.keys.get_address())?, &request.offer).await?;
     let (queue, shared) = (queues.select_setup_queue(&guard, &request.offer), queues.clone());
     let store = move |guard: &Guard, chain: &ChainView| {
@@ -282,4 +317,20 @@ async fn sign_rejects(
         Ok(rejects.map(|reject| reject.presign(&guard.keys.claim)).collect())
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn claimant_cannot_use_its_snapshot_to_refuse_a_fresh_offer() {
+        let parameters = Parameters::default();
+        let is_valid = |age_blocks, reason: &str| {
+            let error = PeerError::Refused { status: 409, reason: format!("{reason}: details") };
+            is_valid_snapshot_refusal(&parameters, age_blocks, &error.into())
+        };
+        assert_eq!([1_440, 1_441].map(|age| is_valid(age, OUTDATED_OFFER_REASON)), [false, true]);
+        assert!(!is_valid(1_441, "another reason"));
+    }
 }

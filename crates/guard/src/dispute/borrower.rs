@@ -36,7 +36,7 @@ use tovana_transport::run_blocking;
 
 /// The only services that a borrower's node needs.
 pub const BORROWER_SERVICES: &[&str] =
-    &["store", "settlement", "settlement-files", "download", "challenger"];
+    &["store", "settlement", "settlement-files", "download", "snapshot", "challenger"];
 
 /// By Claim txid.
 pub const BONDS: RecordTable<Txid, Bond> = RecordTable::new("loan-bonds");

@@ -95,6 +95,7 @@ fn lend_channel(
         return Ok(None);
     };
     tracing::info!(channel = %held.channel.id, borrower = %sender, "lent a spare channel");
+    guard.joining.insert_borrower(sender);
     Ok(Some(LentChannel {
         acceptance: guard.channels.read_acceptance(&held.channel.id)?,
         reject_signature: find_reject_signature(guard, &held, &claim)?

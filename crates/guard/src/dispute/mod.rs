@@ -3,7 +3,7 @@
 //! | Service | Side | Duty |
 //! |---|---|---|
 //! | `channel-opener` | challenger | keeps a channel, and spares, against each claimant |
-//! | `reject-prefetcher` | challenger | collects each channel's Reject signatures ahead of the vaults |
+//! | `reject-prefetcher` | challenger | collects each channel's Reject signatures ahead of the vaults, and deletes those of spent ones |
 //! | `challenger` | challenger | plays against a claimant that made a false claim, then rejects |
 //! | `lender` | challenger | lends spare channels against a bond, and settles the bond |
 //! | `channel-announcer` | standing watcher | makes every signer require its Reject signatures |
@@ -38,6 +38,7 @@ mod guarding;
 mod index;
 pub(crate) mod labels;
 mod lender;
+mod live_pages;
 pub(crate) mod loan;
 pub(crate) mod messages;
 mod monitor;

@@ -16,6 +16,7 @@ use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{Amount, BaseHeight, Digest, Member, Role};
 use tovana_transport::run_blocking;
 
+use super::acceptor::is_offer_outdated;
 use super::backup::replicate_held;
 use super::calls;
 use super::chain_view::ChainView;
@@ -231,6 +232,8 @@ impl Opener {
         for held in guard.channels.list_held() {
             let channel = &held.channel;
             if chain.height.count_blocks_since(channel.get_start_height()) < REPLACEMENT_AGE_BLOCKS
+                // A game on a channel from before this node's snapshot depends on peers.
+                && guard.get_snapshot_height() <= Some(channel.get_start_height())
                 && chain.is_live(channel)?
                 && guard.channels.is_intact(&channel.id)
                 && !guard.channels.is_lent(&channel.id)
@@ -380,12 +383,14 @@ async fn advance_setup(
 async fn perform_action(guard: &Guard, action: SetupAction) -> anyhow::Result<SetupEvent> {
     match action {
         SetupAction::SendOffer(offered) => {
-            let answer = calls::open_channel(guard, offered.claimant, &offered.offer).await?;
-            return Ok(SetupEvent::OfferAccepted(answer.into()));
+            let answer = calls::open_channel(guard, offered.claimant, &offered.offer).await;
+            let event = answer.map(|answer| SetupEvent::OfferAccepted(answer.into()));
+            return detect_outdated_offer(guard, &offered.offer, event);
         }
         SetupAction::SendConfirmation(pending) => {
             let answer = calls::confirm_channel(guard, pending.claimant, pending.request.clone());
-            return Ok(SetupEvent::ReceiptReceived(answer.await?.into()));
+            let event = answer.await.map(|receipt| SetupEvent::ReceiptReceived(receipt.into()));
+            return detect_outdated_offer(guard, &pending.request.offer, event);
         }
         SetupAction::StorePending(pending, acceptance) => {
             run_blocking(guard, move |it| it.channels.insert_pending(pending, &acceptance)).await?;
@@ -403,6 +408,17 @@ async fn perform_action(guard: &Guard, action: SetupAction) -> anyhow::Result<Se
         }
     }
     Ok(SetupEvent::StoreUpdated)
+}
+
+fn detect_outdated_offer(
+    guard: &Guard,
+    offer: &Offer,
+    result: anyhow::Result<SetupEvent>,
+) -> anyhow::Result<SetupEvent> {
+    match result {
+        Err(error) if is_offer_outdated(guard, offer, &error) => Ok(SetupEvent::OfferOutdated),
+        result => result,
+    }
 }
 
 /// Whether the claimant's limit is taken up by a channel that this node itself has lost.

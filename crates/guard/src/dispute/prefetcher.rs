@@ -2,10 +2,11 @@
 //!
 //! A Reject depends on the vault's index and not on the vault, so a claimant can sign it ahead of
 //! time. That covers the vaults that are older than the channel, and the channels that take no
-//! part in presigning. Pages are stored in order, so the first missing one is the next to fetch.
+//! part in presigning. Only the [pages of live vaults](super::live_pages) are fetched and kept.
 
 use std::time::Duration;
 
+use tovana_chain::ToBitcoin as _;
 use tovana_dispute::FinalizedChain as _;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
@@ -16,9 +17,10 @@ use tovana_transport::run_blocking;
 use super::backup::needs_full_backup;
 use super::calls::request_rejects;
 use super::chain_view::ChainView;
+use super::live_pages::{LivePages, is_page_needed, list_needed_pages};
 use super::messages::RejectPage;
 use super::records::{ChannelKind, HeldChannel};
-use super::roles::get_next_vault_index;
+use super::roles::{ChallengerRole, find_role, get_next_vault_index};
 use super::tasks::{TaskSet, retry_with_backoff};
 use crate::{Guard, NodeKind, Service};
 
@@ -38,7 +40,7 @@ const MAX_UNSETTLED_INDEXES: u32 = 65_536;
 const OPERATOR_PAGE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn build_service() -> Service {
-    Service::from_task("reject-prefetcher", watch_channels)
+    Service::from_task("reject-prefetcher", maintain_pages)
 }
 
 pub fn get_last_page(guard: &Guard) -> RejectPage {
@@ -68,13 +70,53 @@ pub fn may_be_prefetched(store: &Store, reject_tree: &FanOutTree, index: VaultIn
         || store.may_contain(SINGLES, &(reject_tree.root, index))
 }
 
-/// Whether the channel's prefetched signatures cover every registered vault.
+/// Whether the channel's prefetched signatures cover every live vault.
 pub fn is_prefetched(guard: &Guard, held: &HeldChannel) -> bool {
-    guard.channels.find_missing_page(held.channel.reject_root).get_indexes().start
-        >= get_next_vault_index(guard).0
+    list_missing_pages(guard, held, get_next_vault_index(guard)).is_empty()
 }
 
-async fn watch_channels(guard: Guard) -> anyhow::Result<()> {
+fn list_missing_pages(guard: &Guard, held: &HeldChannel, end: VaultIndex) -> Vec<RejectPage> {
+    let stored = guard.channels.list_pages(held.channel.reject_root);
+    let mut pages = list_needed_pages(guard, end);
+    pages.retain(|page| !stored.contains(page));
+    pages
+}
+
+async fn maintain_pages(guard: Guard) -> anyhow::Result<()> {
+    // Until the first pass, the pages that an earlier run has deleted count as missing.
+    run_blocking(&guard, prune_pages).await?;
+    let prune_periodically = async {
+        loop {
+            guard.wait_for_pruning_interval().await;
+            if let Err(error) = run_blocking(&guard, prune_pages).await {
+                tracing::warn!("cannot prune Reject signatures: {error:#}");
+            }
+        }
+    };
+    tokio::select! {
+        result = watch_channels(&guard) => result,
+        never = prune_periodically => never,
+    }
+}
+
+/// Only reading the ledger can fail. A page that is not deleted waits for the next pass.
+fn prune_pages(guard: &Guard) -> anyhow::Result<()> {
+    let live_pages = LivePages::from_ledger(&guard.settlement.get_view().ledger, |vault| {
+        let confirmation = guard.base.get_confirmation(&vault.outpoint.txid.to_bitcoin())?;
+        Ok(confirmation.map(|it| it.position.height))
+    })?;
+    *guard.channels.live_pages.write() = live_pages;
+    // A standing watcher has no graphs that would show a certified vault whose registration is late.
+    let role = find_role(guard, &guard.keys.get_address());
+    if (guard.kind != NodeKind::Watcher || role == Some(ChallengerRole::CosigningWatcher))
+        && let Err(error) = guard.channels.retain_pages(|page| is_page_needed(guard, page))
+    {
+        tracing::warn!("cannot delete Reject signatures: {error:#}");
+    }
+    Ok(())
+}
+
+async fn watch_channels(guard: &Guard) -> anyhow::Result<()> {
     let mut tasks = TaskSet::new();
     let mut changes = guard.channels.subscribe();
     loop {
@@ -96,7 +138,7 @@ async fn prefetch_pages(guard: &Guard, held: &HeldChannel) -> anyhow::Result<()>
     let channel = &held.channel;
     let trees @ (claim_tree, _) = (channel.get_claim_tree(), channel.get_reject_tree());
     let reject_root = channel.reject_root;
-    let mut heights = guard.base.subscribe();
+    let (mut heights, mut missing_pages) = (guard.base.subscribe(), Vec::new().into_iter());
     while ChainView::new(guard).find_spender(channel.get_root())?.is_none() {
         // A channel of the next era is not live between a cancelled upgrade and the next consent.
         if !ChainView::new(guard).is_live(channel)? {
@@ -104,11 +146,14 @@ async fn prefetch_pages(guard: &Guard, held: &HeldChannel) -> anyhow::Result<()>
             heights.changed().await?;
             continue;
         }
-        let page = guard.channels.find_missing_page(reject_root);
-        if page > get_last_page(guard) {
+        if missing_pages.len() == 0 {
+            let end = VaultIndex(get_last_page(guard).get_indexes().end);
+            missing_pages = list_missing_pages(guard, held, end).into_iter();
+        }
+        let Some(page) = missing_pages.find(|page| is_page_needed(guard, *page)) else {
             heights.changed().await?;
             continue;
-        }
+        };
         let answer = request_rejects(guard, held.claimant, trees, page).await;
         if channel.kind == ChannelKind::Spare {
             let refusals = &guard.channels.spare_refusals;

@@ -16,7 +16,7 @@ use tovana_dispute::setup::{Acceptance, Offer};
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Address, BaseHeight, Member, Parameters, encode};
 
-use super::acceptor::verify_offer;
+use super::acceptor::{is_offer_outdated, verify_offer};
 use super::calls;
 use super::chain_view::ChainView;
 use super::coverage::{is_unspent, list_standing_channels};
@@ -161,9 +161,14 @@ async fn forward_call(
     call: &AdmittedCall,
 ) -> Result<Vec<u8>, Fault> {
     let claimant = check_parties(guard, watcher, call.claimant).map_err(Fault::Watcher)?;
+    let assign_fault = |offer: &Offer, error| match is_offer_outdated(guard, offer, &error) {
+        true => Fault::Watcher(error),
+        false => Fault::Claimant(error),
+    };
     let open_channel = async |offer: &Offer| {
         check_offer(guard, watcher, &claimant, offer).await.map_err(Fault::Watcher)?;
-        calls::open_channel(guard, claimant.address, offer).await.map_err(Fault::Claimant)
+        let answer = calls::open_channel(guard, claimant.address, offer).await;
+        answer.map_err(|error| assign_fault(offer, error))
     };
     match &call.request {
         AdmittedRequest::Open(request) => Ok(encode(&open_channel(&request.offer).await?.0)),
@@ -174,7 +179,7 @@ async fn forward_call(
                     .map_err(Fault::Watcher)?;
             }
             let receipt = calls::confirm_channel(guard, claimant.address, request.clone()).await;
-            let receipt = receipt.map_err(Fault::Claimant)?;
+            let receipt = receipt.map_err(|error| assign_fault(&request.offer, error))?;
             let (chain, terms) = (ChainView::new(guard), receipt.terms);
             let spend = chain.find_spender(terms.channel_root);
             let spend_height = spend.map_err(|it| Fault::Watcher(it.into()))?.map(|it| it.height);

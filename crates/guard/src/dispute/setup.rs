@@ -50,6 +50,8 @@ pub enum SetupEvent {
     ReceiptReceived(Box<ChannelReceipt>),
     StoreUpdated,
     RootSpent,
+    /// The claimant has started from a snapshot that is newer than the offer.
+    OfferOutdated,
 }
 
 /// Each is idempotent, and is repeated until it yields an event.
@@ -108,10 +110,10 @@ impl ChannelSetup {
                 let (receipt, seed_source) = (*receipt, SeedSource::Derived { nonce });
                 Self::Confirmed(HeldChannel { channel, claimant, receipt, seed_source }.into())
             }
-            (Self::Confirming(pending), SetupEvent::RootSpent) => {
+            (Self::Confirming(pending), SetupEvent::RootSpent | SetupEvent::OfferOutdated) => {
                 Self::Abandoned(pending.channel.id)
             }
-            (Self::Offering(_), SetupEvent::RootSpent)
+            (Self::Offering(_), SetupEvent::RootSpent | SetupEvent::OfferOutdated)
             | (Self::Confirmed(_) | Self::Abandoned(_), SetupEvent::StoreUpdated) => Self::Finished,
             _ => self.clone(),
         })

@@ -37,6 +37,12 @@ pub async fn enter_as_cosigning(
     if registry.is_cosigning(&address) {
         return acquire_lease(guard).await;
     }
+    ensure!(
+        guard.get_snapshot_height().is_none(),
+        "this node started from a snapshot, and a cosigning watcher must verify that first; repeat \
+         the command once it has replayed the remaining {} base blocks",
+        guard.count_skipped_blocks()
+    );
     let own_keys = [&guard.keys.identity];
     let mut signed = SignedChange {
         committee: find_appointing_committee(guard, &view, &registry).await,

@@ -1,5 +1,7 @@
 //! An incremental index of a ledger's free vaults, from which one claimant selects by amount.
 
+mod merging;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::{Bound, RangeInclusive};
@@ -65,6 +67,8 @@ pub struct FreeVaults {
     by_priority: [BTreeSet<FreeVault>; PRIORITIES.len()],
     /// The sum of `vaults`. It is a checksum of the index, because the ledger has that sum too.
     total: Amount,
+    /// Above this number of vaults, the small ones are merged.
+    max_unmerged_count: usize,
 }
 
 impl FreeVault {
@@ -96,7 +100,18 @@ impl FreeVaults {
     pub fn new(claimant: Address) -> Self {
         let (seats, drain_plan, draining, priorities, vaults, by_priority, total) =
             Default::default();
-        Self { claimant, seats, drain_plan, draining, priorities, vaults, by_priority, total }
+        let max_unmerged_count = merging::MAX_UNMERGED_VAULTS;
+        Self {
+            claimant,
+            seats,
+            drain_plan,
+            draining,
+            priorities,
+            vaults,
+            by_priority,
+            total,
+            max_unmerged_count,
+        }
     }
 
     /// Takes effect at the next [`Self::update`].
@@ -118,7 +133,8 @@ impl FreeVaults {
         });
         if seats != self.seats || !self.apply_changes(ledger) {
             let (claimant, drain_plan) = (self.claimant, self.drain_plan.clone());
-            *self = Self { seats, drain_plan, ..Self::new(claimant) };
+            let max_unmerged_count = self.max_unmerged_count;
+            *self = Self { seats, drain_plan, max_unmerged_count, ..Self::new(claimant) };
             self.insert_until_known(ledger, ledger.list_free_vaults());
             if !self.drain_plan.unavailable_signers.is_empty() {
                 ledger
@@ -134,7 +150,7 @@ impl FreeVaults {
     }
 
     /// Selects up to `max_count` vaults that `balance` covers: by priority, then largest first, so
-    /// that a repayment takes few base slots.
+    /// that a repayment takes few base slots. Vaults that are due for [merging] come before those.
     pub fn select_vaults(
         &self,
         ledger: &impl Queries,
@@ -156,7 +172,10 @@ impl FreeVaults {
             (Priority::Drainable, unlimited, no_floor),
         ];
         let is_redeemable = self.build_filter(ledger, criteria);
-        let (mut selected, mut selected_indexes) = (Vec::new(), HashSet::new());
+        let mut selected = self.list_small_vaults(ledger, criteria, balance);
+        selected.truncate(max_count);
+        balance = selected.iter().map(|it| it.amount).fold(balance, Amount::saturating_sub);
+        let mut selected_indexes: HashSet<_> = selected.iter().map(|it| it.get_index()).collect();
         for (priority, budget, min_index) in passes {
             let mut budget = budget.min(balance);
             let mut bound = Bound::Included(FreeVault::from_max_amount(budget));

@@ -6,10 +6,11 @@ use std::time::Duration;
 use tovana_chain::{FinalBlock, Follower, ToProtocol};
 use tovana_protocol::base::{FinalizedBlock, Transaction, TransactionPosition};
 use tovana_protocol::{BaseHeight, Digest, merkle};
-use tovana_prover::{Archive, ArchivedSegment, BlockOutline, HistoryError};
+use tovana_prover::{Archive, ArchivedSegment, BlockOutline, HeightResult, HistoryError, State};
 use tovana_settlement::LogId;
 
 use super::CheckpointData;
+use super::joining::SnapshotClient;
 
 /// After this, a replay that lacks segments fails, while their download goes on.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -17,11 +18,12 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct NodeArchive {
     base: Follower,
     data: Arc<CheckpointData>,
+    snapshots: Arc<SnapshotClient>,
 }
 
 impl NodeArchive {
-    pub fn new(base: Follower, data: Arc<CheckpointData>) -> Self {
-        Self { base, data }
+    pub fn new(base: Follower, data: Arc<CheckpointData>, snapshots: Arc<SnapshotClient>) -> Self {
+        Self { base, data, snapshots }
     }
 
     fn read_block(&self, height: BaseHeight) -> Result<FinalBlock, HistoryError> {
@@ -62,5 +64,10 @@ impl Archive for NodeArchive {
 
     fn wait_for_segments(&self, log_root: &Digest) -> bool {
         self.data.wait_for_request(log_root, DOWNLOAD_TIMEOUT)
+    }
+
+    fn fetch_state(&self, height: BaseHeight, expected: HeightResult) -> Option<State> {
+        let result = self.snapshots.fetch_disputed_state(height, expected);
+        result.inspect_err(|error| tracing::warn!("{error:#}")).ok()
     }
 }

@@ -2,7 +2,7 @@
 
 use tovana_ledger::schedule::{self, CheckpointRecord};
 use tovana_protocol::base::{PostedSegments, PrefixSegments, Tag};
-use tovana_prover::HistoryError;
+use tovana_prover::{HistoryError, State};
 
 use super::VerifiedSegments;
 use crate::Guard;
@@ -27,18 +27,18 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
 
 fn settle_next_height(guard: &Guard) -> anyhow::Result<()> {
     // The last block's posts are stored now, so that a restart from its snapshot stores them too.
-    store_posted_segments(guard)?;
+    store_posted_segments(guard, &guard.settlement.history.get_head())?;
     guard.settlement.publish_state(guard.settlement.history.settle_next_height()?);
     Ok(())
 }
 
-fn store_posted_segments(guard: &Guard) -> anyhow::Result<()> {
-    let head = guard.settlement.history.get_head();
-    let height = head.get_height();
+/// Stores the posts of the last block that `state` has executed.
+pub(super) fn store_posted_segments(guard: &Guard, state: &State) -> anyhow::Result<()> {
+    let height = state.get_height();
     let block =
         guard.base.get_finalized_block(height)?.ok_or(HistoryError::MissingBlock(height))?;
     for output in block.block.txdata.iter().filter_map(|transaction| transaction.output.last()) {
-        let records = &head.settlement.records;
+        let records = &state.settlement.records;
         let (checkpoint, post) = match Tag::from_script(output.script_pubkey.as_bytes()) {
             Some(Tag::PostedSegments(post)) => {
                 (schedule::get_checkpoint(records, post.checkpoint_index), post)

@@ -20,7 +20,10 @@ use tovana_storage::{Disk as _, Store};
 
 use super::CheckpointData;
 use super::archive::NodeArchive;
+use super::joining::SnapshotClient;
+use super::mirror::open_with_mirrored_snapshots;
 use super::snapshots::SettlementDisk;
+use crate::peer::Peers;
 use crate::side_chain::LedgerSummary;
 use crate::store::create_disk;
 use crate::{Config, Metrics};
@@ -85,6 +88,7 @@ pub struct SettlementHandle {
     view: watch::Sender<Arc<SettledView>>,
     pub data: Arc<CheckpointData>,
     pub(super) disk: Arc<SettlementDisk>,
+    pub(super) snapshots: Arc<SnapshotClient>,
     height_gauge: Gauge,
     forced_gauge: Gauge,
 }
@@ -96,6 +100,7 @@ impl SettlementHandle {
         load_genesis_ledger: GenesisLoader,
         base: &Follower,
         store: &Store,
+        peers: &Peers,
     ) -> anyhow::Result<Self> {
         let network_id = config.network.genesis.compute_network_id();
         let archive = Archive::open(
@@ -105,21 +110,26 @@ impl SettlementHandle {
             store.get_mirror_root(),
         )?;
         let data = Arc::new(CheckpointData::open(store, archive.clone(), network_id)?);
-        let inputs = Arc::new(NodeArchive::new(base.clone(), data.clone()));
         let files = create_disk(&config.data_directory.join("settlement"))?;
         let cold_stores = ColdStores::open(files.get_root(), store.get_mirror_root())?;
+        let key = config.keys.identity.clone();
+        let snapshots = Arc::new(SnapshotClient::new(network_id, key, peers, cold_stores.clone()));
+        let inputs = Arc::new(NodeArchive::new(base.clone(), data.clone(), snapshots.clone()));
         let (genesis, [empty_ledger, _]) =
             (config.network.genesis.clone(), cold_stores.create_trees());
         let load_genesis = Box::new(move || {
             Ok(State::from_genesis(&genesis, load_genesis_ledger(&empty_ledger)?))
         });
         let disk = Arc::new(SettlementDisk::new(files, archive));
-        let history = Arc::new(History::open(disk.clone(), inputs, load_genesis, cold_stores)?);
+        let open_history = || Ok(History::open(disk.clone(), inputs, load_genesis, cold_stores)?);
+        let history = Arc::new(open_with_mirrored_snapshots(store, &*disk.files, open_history)?);
+        snapshots.update_watchers(&schedule::get_registry(&history.get_head().settlement.records));
         Ok(Self {
             view: watch::Sender::new(Arc::new(SettledView::from_state(history.get_head()))),
             history,
             data,
             disk,
+            snapshots,
             height_gauge: Gauge::default(),
             forced_gauge: Gauge::default(),
         })
@@ -169,11 +179,19 @@ impl SettlementHandle {
         Prover::new(self.history.clone()).with_program(statement.program_root)
     }
 
+    /// Ignores a `state` that is not newer than the view, because several tasks move the head.
     pub(super) fn publish_state(&self, state: State) {
-        let view = SettledView::from_state(state);
-        self.height_gauge.set(view.height.0.into());
-        self.forced_gauge.set((view.progress.mode != Mode::Normal).into());
-        self.view.send_replace(Arc::new(view));
+        let mut view = Arc::new(SettledView::from_state(state));
+        self.snapshots.update_watchers(&schedule::get_registry(&view.records));
+        self.view.send_if_modified(|current| {
+            let is_newer = view.height > current.height;
+            if is_newer {
+                self.height_gauge.set(view.height.0.into());
+                self.forced_gauge.set((view.progress.mode != Mode::Normal).into());
+                std::mem::swap(current, &mut view);
+            }
+            is_newer
+        });
     }
 
     pub(super) fn register_metrics(&self, metrics: &Metrics) {

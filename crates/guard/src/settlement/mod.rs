@@ -8,6 +8,9 @@
 //! | `demand` | Demands data that it could not download |
 //! | `demand-grant` | Lets each new cosigning watcher demand at no price |
 //! | `data-posting` | Posts demanded data |
+//! | `snapshot`, `snapshot-verification` | Start an empty node from a signed snapshot, and verify that |
+//! | `parallel-replay` | Executes later intervals of a watcher's replay from its peers' states |
+//! | `snapshot-server` | Signs and serves snapshots |
 //!
 //! [`sealing`], [`log_audit`] and [`prefix`] decide for services of the node, which need the replica's log.
 
@@ -17,8 +20,10 @@ mod demand;
 mod duty;
 mod execution;
 mod handle;
+pub(crate) mod joining;
 pub mod log_audit;
 mod maintenance;
+mod mirror;
 mod posting;
 pub mod prefix;
 mod routes;
@@ -28,18 +33,21 @@ mod snapshots;
 pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};
 pub use handle::{GenesisLoader, SettledView, SettlementHandle};
+pub use joining::DEFAULT_MAX_REPLAY_BLOCKS;
 pub use posting::{is_in_replica, list_solo_postable, post_prefix_data};
 
 use crate::{Guard, Service};
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
     guard.settlement.register_metrics(&guard.metrics);
-    vec![
+    let mut services = vec![
         Service::from_task("settlement", execution::run).with_routes(routes::build_routes(guard)),
         Service::from_task("settlement-files", maintenance::run),
         data::build_service(guard),
         Service::from_task("demand", demand::run),
         Service::from_task("demand-grant", demand::grant_free_demands),
         Service::from_task("data-posting", posting::run),
-    ]
+    ];
+    services.extend(joining::build_services(guard));
+    services
 }

@@ -14,15 +14,15 @@ use tovana_protocol::{BaseHeight, encode};
 use tovana_storage::disk::DiskFile;
 use tovana_storage::{Disk, FileAccess, FileSystem, write_file_atomically};
 
-const SNAPSHOT_DIRECTORY: &str = "snapshots";
+pub(super) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 /// Of the snapshots that the prover keeps for good. Each name begins with the height and a hyphen.
 const PERMANENT_EXTENSION: &str = ".archived";
 /// No snapshot begins with it.
-const REFERENCE_PREFIX: &[u8] = b"tovana archive reference 1\n";
+pub(super) const REFERENCE_PREFIX: &[u8] = b"tovana archive reference 1\n";
 
 /// The directory `settlement/`.
 pub(super) struct SettlementDisk {
-    files: Arc<FileSystem>,
+    pub files: Arc<FileSystem>,
     archive: Archive,
 }
 
@@ -40,10 +40,7 @@ impl SettlementDisk {
     ) -> io::Result<bool> {
         let window_blocks = self.archive.get_config().window_blocks;
         let is_due = |name: &String| {
-            let snapshot_height = name.split('-').next().and_then(|it| it.parse().ok());
-            name.ends_with(PERMANENT_EXTENSION)
-                && snapshot_height
-                    .is_some_and(|it: BaseHeight| it.add_blocks(window_blocks) <= height)
+            parse_permanent_height(name).is_some_and(|it| it.add_blocks(window_blocks) <= height)
         };
         for name in self.files.list_directory(SNAPSHOT_DIRECTORY.as_ref())? {
             if !is_due(&name) || moved_names.contains(&name) {
@@ -64,6 +61,11 @@ impl SettlementDisk {
         }
         Ok(false)
     }
+}
+
+/// Returns `None` unless `name` is that of a snapshot that the prover keeps for good.
+pub(super) fn parse_permanent_height(name: &str) -> Option<BaseHeight> {
+    name.strip_suffix(PERMANENT_EXTENSION)?.split('-').next()?.parse().ok()
 }
 
 impl Disk for SettlementDisk {

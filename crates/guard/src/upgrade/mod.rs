@@ -452,6 +452,7 @@ mod tests {
             data_directory: directory.path().into(),
             archive: Default::default(),
             mirror_directory: None,
+            max_replay_blocks: crate::settlement::DEFAULT_MAX_REPLAY_BLOCKS,
             disk_reserve_bytes: crate::disk_space::DEFAULT_RESERVE_BYTES,
             instant_fronting_limit: Default::default(),
             drain_limit: None,

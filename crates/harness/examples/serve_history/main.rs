@@ -70,6 +70,7 @@ fn build_config(directory: &Path) -> anyhow::Result<Config> {
         data_directory: directory.join("operator-1/data"),
         mirror_directory: None,
         archive: Default::default(),
+        max_replay_blocks: tovana_guard::settlement::DEFAULT_MAX_REPLAY_BLOCKS,
         disk_reserve_bytes: tovana_guard::disk_space::DEFAULT_RESERVE_BYTES,
         instant_fronting_limit: Default::default(),
         drain_limit: None,

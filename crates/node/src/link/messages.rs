@@ -19,6 +19,7 @@ use tovana_protocol::base::{Checkpoint, OutputKey};
 use tovana_protocol::{
     Address, Amount, BaseHeight, Equivocation, Operation, Receipt, Segment, SideHeight, VaultIndex,
 };
+use tovana_replica::SettledState;
 use tovana_transport::link::LinkRequest;
 use tovana_transport::peer::Peer;
 
@@ -156,6 +157,8 @@ pub(crate) struct GuardStatus {
     pub stored_segment_count: Option<u64>,
     /// The length of the longest log that a pending checkpoint names, or 0 if none is pending.
     pub pending_segment_count: u64,
+    /// Set if the replica may skip the log up to it, as settlement has.
+    pub settled_state: Option<SettledState>,
     pub takeovers: Vec<TakeoverRecord>,
     /// No base block below it holds another takeover.
     pub min_takeover_height: BaseHeight,

@@ -17,6 +17,7 @@ use tovana_ledger::{Account, Queries};
 use tovana_protocol::{
     Action, Address, Amount, BaseHeight, MAX_REDEEM_VAULTS, Segment, VaultIndex, decode,
 };
+use tovana_replica::SettledState;
 use tovana_transport::link::route;
 use tovana_transport::run_blocking;
 
@@ -103,6 +104,11 @@ fn read_status(context: &Context) -> GuardStatus {
             .map(|checkpoint| checkpoint.segment_count)
             .fold(0, u64::max),
         settled_position: get_settled_position(&settled.records),
+        settled_state: (is_current && context.has_settlement_jumped()).then(|| SettledState {
+            height: settled.height,
+            ledger_root: settled.ledger.compute_root(),
+            position: get_settled_position(&settled.records),
+        }),
         takeovers: list_takeovers(&settled.records).collect(),
         min_takeover_height: get_min_takeover_height(context, &settled),
         precedence: match settled.progress.mode {

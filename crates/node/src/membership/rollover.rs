@@ -1,5 +1,5 @@
 //! Moves the value of vaults that are short of claimants, or cannot be released, under the current
-//! signers.
+//! signers. It also merges small vaults, if there are too many for an upgrade.
 //!
 //! A survivor deposits the amount from its own coins. The redeemer, which prefers such vaults,
 //! then spends the new balance on them. Survivors take turns so that they do not all deposit for
@@ -139,6 +139,7 @@ impl RolloverIndex {
         let rollovers = rollovers.filter(is_own_turn);
         let rollovers = rollovers
             .chain(vaults.list_drainable(ledger, &criteria, is_own_turn))
+            .chain(vaults.list_mergeable(ledger, &criteria, max_amount))
             .filter(|vault| !affordable.contains(vault))
             .take(MAX_LISTED_VAULTS);
         Rollovers {

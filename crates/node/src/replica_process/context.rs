@@ -117,6 +117,9 @@ impl ReplicaContext {
             self.replica.set_settled_position(status.settled_position.clone());
             self.replica.set_takeovers(status.takeovers.clone());
             self.replica.set_min_takeover_height(status.min_takeover_height);
+            if let Some(state) = &status.settled_state {
+                self.replica.offer_settled_state(state.clone());
+            }
             if let Some(count) = status.stored_segment_count {
                 self.first_stored_count.set(count).ok();
             }

@@ -1,6 +1,8 @@
 //! The trace that this node has executed, and access to any state in it.
 
+mod adoption;
 mod eviction;
+mod intervals;
 mod maintenance;
 
 use std::sync::Arc;
@@ -12,17 +14,17 @@ use tovana_protocol::{BaseHeight, Digest};
 use tovana_state::Tree;
 use tovana_storage::disk::{Disk, FileError};
 
+use self::adoption::Adoptions;
+pub use self::intervals::Interval;
 use self::maintenance::Maintenance;
 use crate::answers::Answers;
 use crate::results::{HeightResult, Results};
-use crate::snapshots::{Kind, Snapshots};
+use crate::snapshots::{Kind, Snapshots, THINNING_FACTOR};
 use crate::state_cache::StateCache;
 use crate::{Archive, ColdStores, HistoryError, Position, State};
 
 /// The least number of steps between two snapshots, which bound a replay.
 const MIN_SNAPSHOT_INTERVAL: u64 = 1 << 19;
-/// Reading a base block costs about as much as this many steps.
-const STEPS_PER_HEIGHT: u64 = 32;
 /// The most execution time between two snapshots of finished heights.
 const MAX_UNSAVED_DURATION: Duration = Duration::from_secs(30);
 /// Six states of 2,000,000 accounts that share only their keys.
@@ -41,6 +43,7 @@ pub struct History {
     snapshot_interval: Option<u64>,
     results: Results,
     pub(crate) answers: Answers,
+    adoptions: Adoptions,
     maintenance: Maintenance,
     /// Settlement goes on without a snapshot that it cannot write, and the next scrub reports it.
     last_save_result: Mutex<Result<(), FileError>>,
@@ -80,6 +83,7 @@ impl History {
             snapshots,
             snapshot_interval: None,
             results,
+            adoptions: Adoptions::open(disk.clone())?,
             answers: Answers::open(disk),
             maintenance: Maintenance::default(),
             last_save_result: Mutex::new(Ok(())),
@@ -126,11 +130,11 @@ impl History {
             }
             *self.last_save_result.lock() = self.snapshots.save(&state, Kind::Recent);
         }
-        self.results.insert(&state);
+        let result = self.results.insert(&state);
         // One step can take a thousand times as long as a transfer, so time counts too.
         let interval_share = start_time.elapsed().div_duration_f64(MAX_UNSAVED_DURATION);
         let timed_step_count = (interval_share * snapshot_interval as f64) as u64;
-        *unsaved_step_count += timed_step_count.max(STEPS_PER_HEIGHT + state.get_step_count());
+        *unsaved_step_count += timed_step_count.max(result.count_work());
         // Records that were loaded from a portable snapshot would be written again at each start.
         let has_new_files = state.get_trees().into_iter().any(Tree::has_temporary_cold_files);
         if *unsaved_step_count >= snapshot_interval || has_new_files {
@@ -141,9 +145,13 @@ impl History {
             self.evict_from_head(&mut state);
         }
         self.replayed_states.lock().count_height();
-        // The old head is dropped outside the lock, because that may free a whole tree.
-        let _previous = std::mem::replace(&mut *self.head.lock(), state.clone());
+        self.replace_head(state.clone());
         Ok(state)
+    }
+
+    fn replace_head(&self, state: State) {
+        // The old head is dropped outside the lock, because that may free a whole tree.
+        let _previous = std::mem::replace(&mut *self.head.lock(), state);
     }
 
     /// Returns the state digest after `height`.
@@ -165,16 +173,31 @@ impl History {
             return Ok(state);
         }
         let _permit = self.acquire_replay_permit();
-        let state = self.replay_state(self.load_nearest(target)?, target)?;
+        let start = match self.find_remote_start(target) {
+            Some((height, expected)) => (self.archive.fetch_state(height, expected))
+                .inspect(|state| self.replayed_states.lock().insert(state.clone()))
+                .ok_or(HistoryError::SkippedHeight(height))?,
+            None => self.load_nearest(target)?,
+        };
+        let state = self.replay_state(start, target)?;
         self.replayed_states.lock().insert(state.clone());
         Ok(state)
     }
 
+    /// Returns the number of steps between two states that are downloaded or saved with all their
+    /// cold records, at which that costs a constant for each step.
+    pub fn get_transfer_interval(&self) -> u64 {
+        let entry_count = self.get_head().settlement.ledger.len();
+        self.compute_snapshot_interval(entry_count).saturating_mul(THINNING_FACTOR as u64)
+    }
+
     /// A snapshot costs in proportion to the resident entries, so its cost for each step stays constant.
     fn get_snapshot_interval(&self, state: &State) -> u64 {
-        self.snapshot_interval.unwrap_or(
-            MIN_SNAPSHOT_INTERVAL.max(state.settlement.ledger.count_resident_entries() / 2),
-        )
+        self.compute_snapshot_interval(state.settlement.ledger.count_resident_entries())
+    }
+
+    fn compute_snapshot_interval(&self, entry_count: u64) -> u64 {
+        self.snapshot_interval.unwrap_or(MIN_SNAPSHOT_INTERVAL.max(entry_count / 2))
     }
 
     fn save_head(&self, head: &State, kind: Kind) -> Result<(), FileError> {

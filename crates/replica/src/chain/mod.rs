@@ -37,7 +37,7 @@ use crate::runtime::{self, Instant};
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, IndexHandle, Log, LogBatch};
-use crate::{Config, SettledSegments, StoreError, Tuning, View, run_blocking};
+use crate::{Config, SettledSegments, SettledState, StoreError, Tuning, View, run_blocking};
 
 const MAX_QUEUED_CERTIFICATES: usize = 1_024;
 /// Clients accept a proved balance of this age too.
@@ -48,7 +48,7 @@ const MIN_LAG_LIMIT: u32 = 32;
 /// Returns the genesis state, attached to the cold store.
 type StateLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;
 
-/// A peer's verified snapshot, from which the chain continues instead of from its head.
+/// A verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
     pub snapshot: Snapshot,
     pub cursor: Cursor,
@@ -89,6 +89,8 @@ pub struct Chain {
     pub sync_request: Notify,
     /// The end of the settled log, once settlement has named it.
     pub settled_position: watch::Sender<Option<LogPosition>>,
+    /// The newest state from which settlement lets the chain continue.
+    pub settled_state: watch::Sender<Option<SettledState>>,
     pub load_genesis_state: StateLoader,
     /// Those that settlement has admitted, oldest first.
     pub takeovers: watch::Sender<Vec<TakeoverRecord>>,
@@ -170,6 +172,7 @@ impl Chain {
             durable_header: watch::Sender::default(),
             sync_request: Notify::new(),
             settled_position: watch::Sender::default(),
+            settled_state: watch::Sender::default(),
             takeovers: watch::Sender::default(),
             min_takeover_height: AtomicU32::new(0),
             posted_certificates: broadcast::Sender::new(MAX_QUEUED_CERTIFICATES),
@@ -296,6 +299,11 @@ impl Chain {
         run_blocking(move || (write(&chain), guard).0).await
     }
 
+    /// Returns once the writes of cancelled tasks have ended.
+    pub async fn wait_for_writes(&self) {
+        drop(self.writes.write().await);
+    }
+
     fn publish_view(&self, view: View) {
         let Header { segment_count, timestamp_ms, .. } = view.header;
         tracing::debug!(view = view.header.view, segment_count, timestamp_ms, "the head has moved");
@@ -335,7 +343,7 @@ impl Chain {
         changes.iter().for_each(|change| batch.insert_committee_change(change));
         batch.write()?;
 
-        let epoch = previous.epoch + changes.len() as u64;
+        let epoch = previous.epoch.max(get_next_epoch(&changes));
         if !changes.is_empty() {
             // Consensus is about to delete its own copy of earlier epochs.
             self.log.sync()?;

@@ -23,7 +23,7 @@ const SEGMENTS_PER_REPLAY: u64 = 256;
 impl Chain {
     /// Returns to the last block that is known to have settled. No task may be running.
     pub async fn roll_back(self: &Arc<Self>, settled_height: SideHeight) -> Result<(), StoreError> {
-        drop(self.writes.write().await);
+        self.wait_for_writes().await;
         let head = self.log.find_truncation_head(self.log.get_settled_count()?, settled_height)?;
         let segment_count = head.as_ref().map_or(0, |head| head.certified.header.segment_count);
         tracing::warn!(segment_count, "rolling back to the settled log");
@@ -44,7 +44,7 @@ impl Chain {
 
     /// Replaces a damaged index. No task may be running.
     pub async fn repair_index(self: &Arc<Self>) -> Result<(), StoreError> {
-        drop(self.writes.write().await);
+        self.wait_for_writes().await;
         self.run_write(Self::replace_index).await
     }
 

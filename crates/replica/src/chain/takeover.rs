@@ -96,7 +96,7 @@ impl Chain {
         self: &Arc<Self>,
         record: TakeoverRecord,
     ) -> Result<(), StoreError> {
-        drop(self.writes.write().await);
+        self.wait_for_writes().await;
         let TakeoverRecord { height, takeover } = record;
         let header = takeover.certified_header.header.clone();
         tracing::warn!(%height, "the settled ledger's committee has taken over");

@@ -55,6 +55,12 @@ impl Chain {
             && schedule::has_free_demands(&view.state, &self.custody_signer.key.get_address())
     }
 
+    fn has_unsettled_gap(&self) -> bool {
+        let settled_count =
+            self.settled_position.borrow().as_ref().map(|it| it.log.get_leaf_count());
+        !self.log.get_extent().has_segments_from(settled_count.unwrap_or(0))
+    }
+
     /// Returns once this node's own statement covers the first `segment_count` segments.
     pub(super) async fn wait_for_own_statement(&self, segment_count: u64) {
         let is_covered = |signed: &Option<SignedStatement>| {
@@ -119,8 +125,8 @@ async fn select_statement(
 ) -> Result<Option<CustodyStatement>, StoreError> {
     let signed_count = chain.custody_signer.count_signed_segments();
     let (segment_count, log_root) = (view.header.segment_count, view.header.log_root);
-    // A node that has skipped segments for a snapshot can post neither them nor a checkpoint.
-    if segment_count <= signed_count || chain.log.get_extent().gap.is_some() {
+    // A node that has skipped unsettled segments for a snapshot can post neither them nor a checkpoint.
+    if segment_count <= signed_count || chain.has_unsettled_gap() {
         return Ok(None);
     }
     if can_settle_in_time(chain, &view) && limits.allows_view(chain, &view).await? {
@@ -130,8 +136,8 @@ async fn select_statement(
     let chain = Arc::clone(chain);
     run_blocking(move || {
         let segment_count = chain.log.get_settled_count()?.min(segment_count);
-        let log_root =
-            (segment_count > signed_count).then(|| chain.log.compute_root(segment_count));
+        let is_new = segment_count > signed_count && chain.log.get_extent().has_root(segment_count);
+        let log_root = is_new.then(|| chain.log.compute_root(segment_count));
         Ok(log_root.transpose()?.map(|log_root| CustodyStatement { segment_count, log_root }))
     })
     .await

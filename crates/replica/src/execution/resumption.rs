@@ -106,7 +106,7 @@ impl Executor {
     ) -> Result<Tree, StoreError> {
         tracing::info!(height = %progress.height, "forced progress ended; adopting its order");
         let mut tree = self.load_settled_ledger(progress.height, first_index).await?;
-        self.log.wait_for_extent(|extent| extent.count_contiguous() >= first_index).await;
+        self.log.wait_for_extent(|it| it.has_segments(progress.segment_count..first_index)).await;
         let mut index = progress.segment_count;
         while index < first_index {
             let end = first_index.min(index + SEGMENTS_PER_READ);
@@ -149,6 +149,11 @@ impl Executor {
             }
         }
         Ok(())
+    }
+
+    /// As [`Self::load_settled_ledger`], but keeps no copy for a restart.
+    pub async fn read_settled_ledger(&self, height: BaseHeight) -> Tree {
+        self.settled_ledger.wait().await(height).await
     }
 
     /// The load completes even if the caller is cancelled. Dropping it would lose its progress at

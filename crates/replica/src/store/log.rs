@@ -83,7 +83,17 @@ impl Extent {
     /// Whether the log can compute the root of its first `segment_count` segments.
     pub fn has_root(&self, segment_count: u64) -> bool {
         self.segment_count >= segment_count
-            && self.gap.as_ref().is_none_or(|gap| gap.end < segment_count)
+            && (segment_count <= self.count_contiguous() || self.has_segments_from(segment_count))
+    }
+
+    /// Whether no segment from `index` on is missing.
+    pub fn has_segments_from(&self, index: u64) -> bool {
+        self.gap.as_ref().is_none_or(|gap| gap.end <= index)
+    }
+
+    pub fn has_segments(&self, range: Range<u64>) -> bool {
+        range.end <= self.count_contiguous()
+            || (range.end <= self.segment_count && self.has_segments_from(range.start))
     }
 
     /// Returns the number of segments before the first missing one.
@@ -245,14 +255,14 @@ impl Log {
             .chain(entries.map(move |entry| record_corruption(&corruption, decode_entry(entry))))
     }
 
-    /// Returns the newest header that adds a segment, and is within both limits and before any gap.
+    /// Returns the newest header that adds a segment, and is within both limits.
     /// Of the archived headers, it finds only the last.
     pub fn find_last_header(
         &self,
         max_segment_count: u64,
         max_height: SideHeight,
     ) -> Result<Option<HeaderRecord>, StoreError> {
-        let max_segment_count = max_segment_count.min(self.get_extent().count_contiguous());
+        let max_segment_count = max_segment_count.min(self.get_extent().segment_count);
         for entry in self.headers.range(..=max_segment_count.to_be_bytes()).rev() {
             let record: HeaderRecord = self.decode_entry(entry)?;
             if record.certified.header.height <= max_height {
@@ -269,6 +279,7 @@ impl Log {
         max_segment_count: u64,
         max_height: SideHeight,
     ) -> Result<Option<HeaderRecord>, StoreError> {
+        let max_segment_count = max_segment_count.min(self.get_extent().count_contiguous());
         let head = self.find_last_header(max_segment_count, max_height)?;
         Ok(head.filter(|it| it.certified.header.segment_count >= self.count_archived_segments()))
     }
@@ -436,15 +447,12 @@ impl Log {
 
     /// Returns the root of the first `segment_count` segments, which the log must hold.
     pub fn compute_root(&self, segment_count: u64) -> Result<Digest, StoreError> {
-        let Some(index) = segment_count.checked_sub(1) else { return Ok(Digest::ZERO) };
-        let proof = self.prove_segment(index, segment_count)?;
-        Ok(proof.compute_root(self.read_node(0, index)?).unwrap_or(Digest::ZERO))
+        tovana_archive::join_peaks(segment_count, |level, index| self.read_node(level, index))
     }
 
     /// Whether the first `segment_count` segments are known to have the root `log_root`.
     pub fn has_prefix(&self, segment_count: u64, log_root: Digest) -> Result<bool, StoreError> {
-        let extent = self.get_extent().clone();
-        let has_root = extent.has_root(segment_count) || segment_count <= extent.count_contiguous();
+        let has_root = self.get_extent().has_root(segment_count);
         Ok(has_root && self.compute_root(segment_count)? == log_root)
     }
 

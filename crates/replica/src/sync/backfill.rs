@@ -1,15 +1,18 @@
-//! Fills the gap that a peer's snapshot left in the log, because settlement and history queries
+//! Fills the gap that a snapshot left in the log, because settlement and history queries
 //! need every segment.
 
 use std::sync::Arc;
+
+use tovana_ledger::schedule::TakeoverRecord;
 
 use super::download::{SyncError, verify_response};
 use super::messages::{COMMITS_PATH, EncodedCommit};
 use super::prefix::{LogId, check_prefix};
 use super::{Peers, RETRY_DELAY};
 use crate::chain::Chain;
+use crate::execution::LogState;
 use crate::runtime;
-use crate::store::{Gap, LogBatch};
+use crate::store::{Cursor, Gap, LogBatch, TakeoverStart};
 use crate::{Peer, StoreError};
 
 /// Returns only if the disk fails.
@@ -30,6 +33,25 @@ pub async fn fill_gaps(chain: Arc<Chain>, peers: Peers) -> StoreError {
     }
 }
 
+/// Returns the takeover that comes next after `cursor`. No peer serves its header as a commit.
+fn find_takeover(chain: &Chain, cursor: &Cursor) -> Option<TakeoverRecord> {
+    let is_next = |record: &&TakeoverRecord| {
+        let header = &record.takeover.certified_header.header;
+        header.epoch >= cursor.epoch && header.segment_count == cursor.log.get_segment_count()
+    };
+    chain.takeovers.borrow().iter().find(is_next).cloned()
+}
+
+fn cross_takeover(chain: &Chain, gap: Gap, record: TakeoverRecord) -> Result<(), StoreError> {
+    let (header, committee) = (record.takeover.certified_header.header, record.takeover.committee);
+    let log = LogState { byte_count: header.byte_count, ..gap.start.log };
+    let mut batch = LogBatch::new(&chain.log);
+    batch.insert_takeover(header.epoch, &TakeoverStart { height: record.height, log: log.clone() });
+    let start = Cursor { height: header.height, log, epoch: header.epoch + 1, committee };
+    batch.set_gap(Some(Gap { start, end: gap.end }));
+    batch.write()
+}
+
 /// Stores only a prefix of the followed log, because readers take its segments without a proof.
 async fn shrink_gap(
     chain: &Arc<Chain>,
@@ -37,6 +59,9 @@ async fn shrink_gap(
     peer: &Peer,
     gap: Gap,
 ) -> Result<(), SyncError> {
+    if let Some(record) = find_takeover(chain, &gap.start) {
+        return Ok(chain.run_write(move |chain| cross_takeover(chain, gap, record)).await?);
+    }
     let head = LogId::from(&chain.get_view().header);
     let mut response: Vec<EncodedCommit> =
         peers.fetch_page(peer, COMMITS_PATH, &gap.start.build_query()).await?;

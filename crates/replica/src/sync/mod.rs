@@ -16,6 +16,7 @@ mod posted_certificates;
 mod prefix;
 mod server;
 mod settled;
+mod settled_state;
 mod snapshot;
 
 use std::time::Duration;
@@ -34,6 +35,9 @@ pub use self::peers::Peers;
 pub use self::posted_certificates::follow_checkpoints;
 pub use self::server::{build_segment_router, build_sync_router, collect_segments};
 pub use self::settled::wait_for_fork;
+pub use self::settled_state::{
+    SettledJump, is_settled_jump_due, jump_to_settled_state, wait_for_settled_jump,
+};
 
 /// The pause after a failed request, before the next peer is asked.
 const RETRY_DELAY: Duration = Duration::from_millis(20);

@@ -8,7 +8,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use tovana_api::CommitteeChange;
-use tovana_ledger::{Queries, schedule};
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::{self, TakeoverRecord};
 use tovana_protocol::{NetworkId, SideHeight};
 use tovana_signatures::verify_certificates;
 use tovana_state::Tree;
@@ -27,7 +28,7 @@ use crate::{Peer, StoreError};
 /// A peer with nothing to offer costs a round trip, and executing the log always works.
 const MAX_PEER_ATTEMPTS: usize = 4;
 /// About the size of a transfer.
-const BYTES_PER_OPERATION: u64 = 150;
+pub(super) const BYTES_PER_OPERATION: u64 = 150;
 
 /// Installs a peer's snapshot, if it is at least one snapshot interval ahead.
 pub async fn jump_to_snapshot(chain: &Arc<Chain>, peers: &Peers) -> Result<(), StoreError> {
@@ -52,7 +53,18 @@ async fn try_jump(chain: &Arc<Chain>, peers: &Peers, peer: &Peer) -> Result<bool
     if schedule::get_progress(&jump.snapshot.state.tree).mode != schedule::Mode::Normal {
         return Ok(false);
     }
-    let [own_log, snapshot_log] = [&head, &jump.cursor].map(|it| LogId::from(&it.log.accumulator));
+    commit_jump(chain, peers, peer, &head, jump).await
+}
+
+/// Continues from `jump` with the next block that `peer` has, unless the head has left `head`.
+pub(super) async fn commit_jump(
+    chain: &Arc<Chain>,
+    peers: &Peers,
+    peer: &Peer,
+    head: &Cursor,
+    jump: Jump,
+) -> Result<bool, SyncError> {
+    let [own_log, snapshot_log] = [head, &jump.cursor].map(|it| LogId::from(&it.log.accumulator));
     check_prefix(peers, peer, own_log, snapshot_log).await?;
     // The state root does not cover the log's byte count. The next header does.
     let (mut commits, _) = download_commits(chain, peers, peer, jump.cursor.clone()).await?;
@@ -61,7 +73,7 @@ async fn try_jump(chain: &Arc<Chain>, peers: &Peers, peer: &Peer) -> Result<bool
     wait_for_imports(chain, &jump.snapshot.state, &first.segments).await?;
     let execution = chain.executor.execute(jump.snapshot.state.clone(), &first.segments).await?;
     execution.state.check_header(&first.record.certified.header)?;
-    tracing::info!(url = peer.url, height = %jump.cursor.height, "continuing from a peer's snapshot");
+    tracing::info!(url = peer.url, height = %jump.cursor.height, "continuing from a snapshot");
     Ok(chain.commit(head.height, Some(jump), commits, execution.state.into()).await?)
 }
 
@@ -96,7 +108,8 @@ fn read_snapshot(
         return Ok(None);
     }
     let certified = &preamble.proof.certified;
-    let committee_changes = follow_changes(chain, &mut cursor, changes, certified.header.epoch)?;
+    let committee_changes =
+        follow_changes(chain, &mut cursor, changes, &[], certified.header.epoch)?;
     verify_certificates([certified], &chain.network_id, &cursor.committee)?;
     cursor.height = SideHeight(certified.header.height.0.saturating_sub(1));
     cursor.log = preamble.log.clone();
@@ -116,16 +129,25 @@ fn check_network(tree: &Tree, network_id: &NetworkId) -> io::Result<()> {
     }
 }
 
-/// Moves `cursor` to `epoch`, and returns the changes that it passed.
-fn follow_changes(
+/// Moves `cursor` to `epoch`, and returns the changes that it passed. No certificate links a takeover
+/// to the committee before it, so it must be one of `takeovers`.
+pub(super) fn follow_changes(
     chain: &Chain,
     cursor: &mut Cursor,
     mut changes: Vec<CommitteeChange>,
+    takeovers: &[TakeoverRecord],
     epoch: u64,
 ) -> Result<Vec<CommitteeChange>, SyncError> {
     changes.retain(|change| change.certified_header.header.epoch < epoch);
     for CommitteeChange { certified_header, next_committee } in &changes {
         let header = &certified_header.header;
+        let is_change = |TakeoverRecord { takeover, .. }: &TakeoverRecord| {
+            takeover.certified_header == *certified_header && takeover.committee == *next_committee
+        };
+        if header.epoch >= cursor.epoch && takeovers.iter().any(is_change) {
+            (cursor.epoch, cursor.committee) = (header.epoch + 1, next_committee.clone());
+            continue;
+        }
         verify_certificates([certified_header], &chain.network_id, &cursor.committee)?;
         let digest = next_committee.compute_digest();
         Violation::check_field("next_committee", header.next_committee, digest)?;

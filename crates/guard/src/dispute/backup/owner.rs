@@ -20,6 +20,7 @@ use super::pages::{
 };
 use super::replication::request_copies;
 use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
+use crate::dispute::live_pages::is_page_needed;
 use crate::dispute::messages::{CALL_TIMEOUT, RejectPage, SETUP_TIMEOUT};
 use crate::dispute::prefetcher::PAGES;
 use crate::dispute::records::{AcceptedChannel, HeldChannel};
@@ -133,7 +134,8 @@ async fn send_pages(
     let mut pages = Vec::new();
     for held in list_assigned_held(guard, &peer).iter().filter(|it| needs_full_backup(guard, it)) {
         let reject_root = held.channel.reject_root;
-        for page in (0..guard.channels.find_missing_page(reject_root).0).map(RejectPage) {
+        let stored_pages = guard.channels.list_pages(reject_root);
+        for page in stored_pages.into_iter().filter(|page| is_page_needed(guard, *page)) {
             let id = build_page_id(held.channel.id, page);
             pages.extend((!stored_ids.contains(&id)).then_some((page, id, reject_root)));
         }

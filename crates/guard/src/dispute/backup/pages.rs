@@ -8,6 +8,7 @@ use tovana_protocol::Address;
 
 use super::DeleteBackup;
 use super::owner::{fetch_backup, rank_holders};
+use crate::dispute::live_pages::{is_page_needed, list_needed_pages};
 use crate::dispute::messages::{CALL_TIMEOUT, RejectPage};
 use crate::dispute::prefetcher::is_prefetched;
 use crate::dispute::records::HeldChannel;
@@ -36,13 +37,13 @@ pub fn needs_full_backup(guard: &Guard, held: &HeldChannel) -> bool {
     guard.kind == NodeKind::Watcher && held.is_irreplaceable()
 }
 
-/// Whether the channel has a Reject signature for every vault, and would after a lost disk.
+/// Whether the channel has a Reject signature for every live vault, and would after a lost disk.
 pub fn covers_all_vaults(guard: &Guard, held: &HeldChannel) -> bool {
     let has_peer_copies = || {
-        let page_count = get_next_vault_index(guard).0.div_ceil(RejectPage::LENGTH);
+        let pages = list_needed_pages(guard, get_next_vault_index(guard));
         let stored_ids = guard.channels.backups.stored_page_ids.read();
-        (0..page_count).all(|page| {
-            let id = build_page_id(held.channel.id, RejectPage(page));
+        pages.into_iter().all(|page| {
+            let id = build_page_id(held.channel.id, page);
             stored_ids.values().any(|ids| ids.contains(&id))
         })
     };
@@ -52,7 +53,7 @@ pub fn covers_all_vaults(guard: &Guard, held: &HeldChannel) -> bool {
             || rank_holders(guard, held).is_empty())
 }
 
-/// Restores the pages among `ids` that this disk lacks, and deletes those of retired channels.
+/// Restores the pages among `ids` that this disk lacks, and deletes those that no vault needs.
 pub async fn fetch_pages(
     guard: &Guard,
     peer: Address,
@@ -62,17 +63,17 @@ pub async fn fetch_pages(
     let retired: HashSet<_> =
         guard.channels.list_retired_ids().into_iter().map(get_prefix).collect();
     let held = guard.channels.list_held().into_iter();
-    let held: HashMap<_, _> = held.map(|held| (get_prefix(held.channel.id), held)).collect();
+    let stored_pages: HashMap<_, _> = held
+        .map(|it| (get_prefix(it.channel.id), guard.channels.list_pages(it.channel.reject_root)))
+        .collect();
     let mut pages: Vec<_> = ids.iter().filter_map(|id| Some((parse_page(id)?, *id))).collect();
     pages.sort_unstable();
     let page_ids = pages.iter().map(|(_, id)| *id).collect();
     guard.channels.backups.stored_page_ids.write().insert(peer, page_ids);
     for (page, id) in pages {
-        if retired.contains(&get_prefix(id)) {
+        if retired.contains(&get_prefix(id)) || !is_page_needed(guard, page) {
             guard.peers.call(&peer, &DeleteBackup(id), CALL_TIMEOUT).await?;
-        } else if let Some(held) = held.get(&get_prefix(id))
-            && page >= guard.channels.find_missing_page(held.channel.reject_root)
-        {
+        } else if stored_pages.get(&get_prefix(id)).is_some_and(|pages| !pages.contains(&page)) {
             fetch_backup(guard, peer, id).await?;
         }
     }

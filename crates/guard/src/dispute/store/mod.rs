@@ -5,7 +5,7 @@ mod migration;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tovana_dispute::setup::{Acceptance, ChannelId};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
-use tovana_protocol::{Address, Digest, Signature};
+use tovana_protocol::{Address, BaseHeight, Digest, Signature};
 use tovana_storage::{Database, RecordTable, Store, StoreError, Table};
 
 use self::indexed::IndexedTable;
@@ -23,6 +23,7 @@ use super::backup::BackupStatus;
 use super::calls::CallLimits;
 use super::chain_view::{BaseChain, ChainView};
 use super::failures::Failures;
+use super::live_pages::LivePages;
 use super::loan::Loan;
 use super::messages::RejectPage;
 use super::prefetcher::PAGES;
@@ -60,8 +61,9 @@ pub struct Channels {
     /// The relayed calls that have not been answered, by claimant and standing watcher.
     pub(super) refusals: RwLock<BTreeMap<(Address, Address), Refusal>>,
     pub(super) spare_refusals: SpareRefusals,
-    /// By reject root: the number of Reject pages that are stored with no gap.
-    page_counts: RwLock<BTreeMap<OutPoint, u32>>,
+    /// By reject root.
+    stored_pages: RwLock<BTreeMap<OutPoint, BTreeSet<RejectPage>>>,
+    pub(super) live_pages: RwLock<LivePages>,
     pub backups: BackupStatus,
     /// By `SetupPriority`, so that a background call holds up no other.
     pub(super) call_limits: [CallLimits; 2],
@@ -90,7 +92,8 @@ impl Channels {
             announced: RwLock::new(database.list(ANNOUNCED)?.into_iter().collect()),
             refusals: RwLock::default(),
             spare_refusals: SpareRefusals::default(),
-            page_counts: RwLock::default(),
+            stored_pages: RwLock::default(),
+            live_pages: RwLock::default(),
             backups: BackupStatus::default(),
             call_limits: [CallLimits::new(), CallLimits::new()],
             setup_scheduler: Arc::default(),
@@ -117,9 +120,10 @@ impl Channels {
             ids.remove(&id);
         }
         *self.damaged_ids.write() = ids;
-        let mut page_keys = self.store.list_keys(PAGES)?;
-        page_keys.sort_unstable();
-        page_keys.into_iter().for_each(|(reject_root, page)| self.count_page(reject_root, page));
+        self.store
+            .list_keys(PAGES)?
+            .into_iter()
+            .for_each(|(root, page)| self.index_page(root, page));
         self.changes.send_replace(());
         Ok(())
     }
@@ -164,30 +168,44 @@ impl Channels {
     ) -> anyhow::Result<()> {
         let result = self.store.insert_best_effort(PAGES, &(reject_root, page), signatures);
         result.or_else(StoreError::ignore_conflict)?;
-        self.count_page(reject_root, page);
+        self.index_page(reject_root, page);
         Ok(())
     }
 
-    /// Returns the first page that was never stored, or that has no readable copy.
-    pub(super) fn find_missing_page(&self, reject_root: OutPoint) -> RejectPage {
-        let page_count = self.page_counts.read().get(&reject_root).copied().unwrap_or(0);
+    /// Lists the pages that are stored, and not known to be lost.
+    pub(super) fn list_pages(&self, reject_root: OutPoint) -> BTreeSet<RejectPage> {
+        let mut pages = self.stored_pages.read().get(&reject_root).cloned().unwrap_or_default();
         let lost_keys = self.store.list_lost_keys(PAGES).into_iter();
-        let lost_pages = lost_keys.filter(|key| key.0 == reject_root).map(|key| key.1);
-        lost_pages.fold(RejectPage(page_count), Ord::min)
+        lost_keys.filter(|key| key.0 == reject_root).for_each(|key| _ = pages.remove(&key.1));
+        pages
     }
 
-    /// A page after a gap is not counted, so that the gap is fetched again.
-    fn count_page(&self, reject_root: OutPoint, page: RejectPage) {
-        let mut page_counts = self.page_counts.write();
-        let page_count = page_counts.entry(reject_root).or_default();
-        *page_count += u32::from(*page_count == page.0);
+    fn index_page(&self, reject_root: OutPoint, page: RejectPage) {
+        self.stored_pages.write().entry(reject_root).or_default().insert(page);
+    }
+
+    /// Deletes the other pages of each channel that is not lent. A borrower may ask for its signature
+    /// again.
+    pub(super) fn retain_pages(
+        &self,
+        is_needed: impl Fn(RejectPage) -> bool,
+    ) -> anyhow::Result<()> {
+        for held in self.list_held().iter().filter(|held| !self.is_lent(&held.channel.id)) {
+            let reject_root = held.channel.reject_root;
+            let pages = self.stored_pages.read().get(&reject_root).cloned().unwrap_or_default();
+            for page in pages.into_iter().filter(|page| !is_needed(*page)) {
+                self.stored_pages.write().entry(reject_root).or_default().remove(&page);
+                self.store.remove(PAGES, &(reject_root, page))?;
+            }
+        }
+        Ok(())
     }
 
     fn remove_pages(&self, reject_root: OutPoint) -> anyhow::Result<()> {
         for key in &self.store.list_keys_with_prefix(PAGES, &reject_root)? {
             self.store.remove(PAGES, key)?;
         }
-        self.page_counts.write().remove(&reject_root);
+        self.stored_pages.write().remove(&reject_root);
         Ok(())
     }
 
@@ -217,6 +235,12 @@ impl Channels {
 
     pub fn list_accepted(&self) -> Vec<Arc<AcceptedChannel>> {
         self.accepted.list_values()
+    }
+
+    /// Returns the lowest start of any channel that this node holds or has accepted.
+    pub(crate) fn find_oldest_start_height(&self) -> Option<BaseHeight> {
+        let held = self.list_held().into_iter().map(|it| it.channel.get_start_height());
+        held.chain(self.list_accepted().into_iter().map(|it| it.channel.get_start_height())).min()
     }
 
     pub(super) fn get_accepted(&self, id: &ChannelId) -> Option<Arc<AcceptedChannel>> {

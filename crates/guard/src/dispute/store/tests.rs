@@ -48,6 +48,19 @@ fn create_disks() -> (TempDir, Database, Store) {
 }
 
 #[test]
+fn pages_that_are_not_needed_leave_the_disk_and_the_index() {
+    let ((held, acceptance), (directory, database, store)) = (build_channel(1), create_disks());
+    let open_channels = || Channels::open(&database, directory.path(), &store).unwrap();
+    let (channels, reject_root) = (open_channels(), held.channel.reject_root);
+    channels.restore_held(held, &acceptance).unwrap();
+    (0..4).for_each(|page| channels.insert_page(reject_root, RejectPage(page), &vec![]).unwrap());
+    channels.retain_pages(|page| page.0 % 2 == 1).unwrap();
+    for channels in [channels, open_channels()] {
+        assert_eq!(channels.list_pages(reject_root), [1, 3].map(RejectPage).into());
+    }
+}
+
+#[test]
 fn a_held_channel_is_never_replaced_by_another_challenge() {
     let (directory, database, store) = create_disks();
     let [(held, acceptance), (other, other_acceptance)] = [1, 2].map(build_channel);

@@ -10,11 +10,14 @@ use tokio::time::sleep;
 use tovana_archive::Scrubber;
 use tovana_ledger::schedule::get_settled_position;
 use tovana_settlement::LogId;
+use tovana_transport::run_blocking;
 
 use super::archiver::{Archiver, Progress};
 use super::download::Downloader;
 use crate::Guard;
 use crate::health::Duty;
+use crate::settlement::SettlementHandle;
+use crate::settlement::mirror::{mirror_snapshots, remove_lost_records};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each search lists the directory of snapshots.
@@ -53,9 +56,12 @@ async fn move_pages(
     let mut archiver = Archiver::new(guard.settlement.data.clone());
     loop {
         wait_for_mirror(guard).await;
-        let view = guard.settlement.get_view();
-        let (log, height) = (get_settled_position(&view.records).log, view.height);
-        drop(view);
+        // The archive begins at genesis, so it follows the replay of a node that has skipped that.
+        let (log, height) = run_blocking(guard, |guard| {
+            let state = guard.settlement.history.load_verified_state()?;
+            Ok((get_settled_position(&state.settlement.records).log, state.get_height()))
+        })
+        .await?;
         let log = LogId { root: log.compute_root(), segment_count: log.get_leaf_count() };
         let mut result;
         (result, archiver) =
@@ -82,12 +88,21 @@ async fn move_snapshots(guard: &Guard, last_result: &LastResult) -> anyhow::Resu
             (disk.move_next_snapshot(height, &mut moved_names), moved_names)
         })
         .await?;
+        let mirror = |guard: &Guard| {
+            remove_lost_records(&guard.store)?;
+            let SettlementHandle { disk, history, .. } = &guard.settlement;
+            mirror_snapshots(&guard.store, &*disk.files, history)
+        };
+        let result = match result {
+            Ok(false) => run_blocking(guard, mirror).await.map(|()| false),
+            result => result.map_err(anyhow::Error::from),
+        };
         let delay = match result {
             Ok(true) => Duration::ZERO,
             Ok(false) => SNAPSHOT_INTERVAL,
             Err(_) => POLL_INTERVAL,
         };
-        let describe = |error| format!("cannot archive a snapshot: {error}");
+        let describe = |error| format!("cannot archive a snapshot: {error:#}");
         last_result.send_replace(result.map(drop).map_err(describe)).ok();
         sleep(delay).await;
     }

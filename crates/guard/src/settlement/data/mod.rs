@@ -11,6 +11,8 @@ mod archiver;
 mod archiving;
 mod download;
 mod index;
+#[cfg(test)]
+mod lost_disk_tests;
 mod migration;
 mod page;
 mod server;
@@ -26,7 +28,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex, RwLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tovana_archive::Archive;
 use tovana_ledger::schedule::CheckpointRecord;
 use tovana_protocol::{Digest, NetworkId, Segment, merkle};
@@ -63,6 +65,9 @@ pub struct CheckpointData {
     completed_request: Condvar,
     /// The pending checkpoints whose download has failed.
     pub(super) failed_indexes: watch::Sender<BTreeSet<u64>>,
+    /// The checkpoints that a replay beside the head will need.
+    download_sender: mpsc::UnboundedSender<CheckpointRecord>,
+    queued_downloads: tokio::sync::Mutex<mpsc::UnboundedReceiver<CheckpointRecord>>,
 }
 
 impl CheckpointData {
@@ -73,7 +78,8 @@ impl CheckpointData {
     ) -> Result<Self, StoreError> {
         let (index, cache, requests, new_request, completed_request, failed_indexes) =
             Default::default();
-        let store = store.clone();
+        let (store, (download_sender, queued_downloads)) =
+            (store.clone(), mpsc::unbounded_channel());
         let data = Self {
             archived: ArchivedLog::new(store.clone(), archive),
             has_archive_fault: AtomicBool::new(false),
@@ -85,6 +91,8 @@ impl CheckpointData {
             new_request,
             completed_request,
             failed_indexes,
+            download_sender,
+            queued_downloads: queued_downloads.into(),
         };
         data.load_index()?;
         Ok(data)
@@ -111,6 +119,11 @@ impl CheckpointData {
             self.index.write().insert(key);
         }
         Ok(())
+    }
+
+    /// Tries once to download a checkpoint of the past, which may have become void.
+    pub(super) fn queue_download(&self, checkpoint: CheckpointRecord) {
+        self.download_sender.send(checkpoint).ok();
     }
 
     /// A miss starts the download of the log from `index` on.

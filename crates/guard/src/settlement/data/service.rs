@@ -13,7 +13,7 @@ use super::download::Downloader;
 use super::{CheckpointData, archiving, migration, server};
 use crate::health::Duty;
 use crate::settlement::SettledView;
-use crate::{Guard, Service};
+use crate::{Guard, NodeKind, Service};
 
 const CONCURRENT_DOWNLOADS: usize = 8;
 /// Keeps a withheld checkpoint from causing a request to every peer for every base block.
@@ -39,6 +39,7 @@ async fn run(guard: Guard) -> anyhow::Result<()> {
     tokio::select! {
         result = store_pending_checkpoints(data, &downloader, views, list_pending) => result,
         result = store_missing_segments(&guard, &downloader) => result,
+        result = store_queued_checkpoints(&guard, &downloader) => result,
         result = index_restored_pages(&guard) => result,
         result = archiving::run(&guard, &downloader) => result,
     }
@@ -76,6 +77,26 @@ pub(super) async fn store_pending_checkpoints<V>(
             None => views.changed().await?,
         }
     }
+}
+
+async fn store_queued_checkpoints(guard: &Guard, downloader: &Downloader) -> anyhow::Result<()> {
+    let data = &guard.settlement.data;
+    // Each download verifies signatures on one core, and an operator's cores belong to receipts.
+    let download_count = match guard.kind {
+        NodeKind::Operator => 1,
+        NodeKind::Watcher => std::thread::available_parallelism().map_or(1, usize::from),
+    };
+    let mut queue = data.queued_downloads.lock().await;
+    let checkpoints = futures::stream::poll_fn(|context| queue.poll_recv(context));
+    let download = |checkpoint: CheckpointRecord| async move {
+        if !data.is_stored(&checkpoint) {
+            let (range, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
+            downloader.store_range((&checkpoint).into(), range, weight).await.ok();
+            data.complete_requests();
+        }
+    };
+    checkpoints.for_each_concurrent(download_count, download).await;
+    Ok(())
 }
 
 /// These have no size limit, because settlement must execute them whatever their header stated.

@@ -1,0 +1,90 @@
+//! A replica continues from the settled ledger of its own guard, and downloads the log afterwards.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::{LogPosition, TakeoverRecord, build_takeover_state, weigh_log};
+use tovana_ledger::testkit::Actor;
+use tovana_protocol::base::Takeover;
+use tovana_protocol::{Header, Parameters, SideHeight, merkle};
+use tovana_replica::{Replica, SettledState};
+use tovana_state::Tree;
+
+use crate::cluster::{Cluster, wait_for, wait_until};
+
+const WATCHER: usize = 4;
+const EPOCH: u64 = 360;
+
+fn read_position(replica: &Replica, header: &Header) -> LogPosition {
+    let mut log = merkle::Accumulator::default();
+    for index in 0..header.segment_count {
+        log.append(replica.get_segment(index).unwrap().unwrap().compute_digest());
+    }
+    let (side_height, next_committee) = (header.height, header.next_committee);
+    LogPosition { log, weight: weigh_log(header), side_height, next_committee }
+}
+
+/// The settled ledger is `takeover_state` at the takeover, and `state` at any later height.
+fn set_settlement(replica: &Replica, record: &TakeoverRecord, takeover_state: &Tree, state: &Tree) {
+    let (states, takeover_height) = ([state.clone(), takeover_state.clone()], record.height);
+    replica.set_settled_ledger(Arc::new(move |height| {
+        Box::pin(ready(states[usize::from(height == takeover_height)].clone()))
+    }));
+    replica.set_takeovers(vec![record.clone()]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_jumps_past_a_takeover_to_its_settled_ledger_and_backfills_the_log() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    cluster.tuning.snapshot_interval_operations = 1;
+    for index in 0..WATCHER {
+        cluster.start_node(index).await;
+    }
+    let mut receipts = cluster.execute_transfers(0, 3).await;
+    let before = cluster.get_replica(0).get_view();
+    let Header { log_root, segment_count, .. } = before.header;
+    let header = Header {
+        height: SideHeight(EPOCH << 24),
+        epoch: EPOCH,
+        segment_count,
+        byte_count: before.header.byte_count,
+        log_root,
+        parent_state_root: build_takeover_state(log_root, segment_count).compute_root(),
+        ..Header::from_genesis(&cluster.ledger.genesis)
+    };
+    let takeover = Takeover::new(header, before.state.get_committee());
+    let record = TakeoverRecord { height: cluster.ledger.get_height().next(), takeover };
+    for replica in (0..WATCHER).map(|index| cluster.get_replica(index)) {
+        wait_for(replica.wait_for_view(|view| view.header.segment_count >= segment_count)).await;
+        set_settlement(replica, &record, &before.state, &before.state);
+    }
+    wait_for(cluster.get_replica(0).wait_for_view(|view| view.epoch > EPOCH)).await;
+    receipts.extend(cluster.execute_transfers(0, 3).await);
+    let settled = cluster.get_replica(0).get_view();
+    let position = read_position(cluster.get_replica(0), &settled.header);
+    receipts.extend(cluster.execute_transfers(0, 1).await);
+
+    // By itself, the watcher stops at the takeover.
+    cluster.start_node(WATCHER).await;
+    let watcher = cluster.get_replica(WATCHER);
+    let (height, ledger_root) = (record.height.next(), settled.state.compute_root());
+    watcher.set_settled_position(position.clone());
+    watcher.offer_settled_state(SettledState { height, ledger_root, position });
+    set_settlement(watcher, &record, &before.state, &settled.state);
+    let view = wait_for(watcher.wait_for_view(|view| view.epoch > EPOCH)).await;
+    assert_eq!(cluster.read_counter(WATCHER, "installed_snapshots"), 1);
+    assert!(view.state.get_account(&Actor::User(0).get_address()).nonce >= 6);
+    drop((view, before, settled));
+
+    wait_until(|| watcher.has_valid_signatures(segment_count).unwrap()).await;
+    wait_until(|| {
+        watcher.has_valid_signatures(receipts[5].proof.segment_proof.leaf_index).unwrap()
+    })
+    .await;
+    cluster.assert_proved(WATCHER, &receipts).await;
+    cluster.stop_node(WATCHER).await;
+    cluster.start_node(WATCHER).await;
+    receipts.extend(cluster.execute_transfers(0, 1).await);
+    cluster.assert_proved(WATCHER, &receipts).await;
+}
