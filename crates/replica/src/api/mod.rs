@@ -23,8 +23,6 @@ use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES};
 pub use self::errors::catch_cold_errors;
 pub use self::ledger_source::{LedgerSource, build_ledger_router};
 use crate::Replica;
-use crate::custody::{STATEMENTS_PATH, stream_statements};
-use crate::proposals::{CERTIFICATES_PATH, PROPOSALS_PATH, stream_certificates, stream_proposals};
 use crate::sync::build_sync_router;
 
 /// Returns the routes for clients, and those for other replicas.
@@ -58,9 +56,6 @@ pub fn build_router(replica: Replica) -> Router {
             route::SUBMIT_CERTIFICATE.path,
             post(certificates::submit_certificate).layer(operation_limit),
         )
-        .route(PROPOSALS_PATH, get(stream_proposals))
-        .route(CERTIFICATES_PATH, get(stream_certificates))
-        .route(STATEMENTS_PATH, get(stream_statements))
         .merge(build_sync_router())
         .with_state(replica.clone())
         .merge(build_ledger_router(LedgerSource::from_replica(replica)))

@@ -20,6 +20,8 @@ use tovana_protocol::{Segment, encode, merkle};
 
 use super::messages::*;
 use crate::chain::Chain;
+use crate::custody::{STATEMENTS_PATH, stream_statements};
+use crate::proposals::{CERTIFICATES_PATH, PROPOSALS_PATH, stream_certificates, stream_proposals};
 use crate::runtime;
 use crate::store::snapshot::Preamble;
 use crate::{Replica, StoreError, run_blocking};
@@ -46,6 +48,9 @@ pub fn build_sync_router() -> Router<Replica> {
         .route(SNAPSHOT_PATH, get(send_snapshot))
         .route(VOTES_PATH, get(report_votes))
         .route(CARRYOVER_PATH, get(send_carryover))
+        .route(PROPOSALS_PATH, get(stream_proposals))
+        .route(CERTIFICATES_PATH, get(stream_certificates))
+        .route(STATEMENTS_PATH, get(stream_statements))
 }
 
 /// Serves `segments` as a whole log, to a node that fetches the data of a checkpoint.

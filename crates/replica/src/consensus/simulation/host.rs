@@ -1,4 +1,4 @@
-//! One operator's machine: its replica, and what a power loss leaves on its disk.
+//! One node's machine: its replica, and what a power loss leaves on its disk.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,6 +26,8 @@ pub struct Host {
     operator_count: u16,
     directory: TempDir,
     max_sync_duration: Duration,
+    /// Whether the host after the last operator is the cosigning watcher, and not a twin.
+    pub has_watcher: bool,
     pub tuning: Tuning,
     pub interceptor: Option<Arc<dyn Interceptor>>,
     pub running: Option<RunningReplica>,
@@ -35,6 +37,8 @@ pub struct RunningReplica {
     pub replica: Replica,
     pub process: Arc<Process>,
     handle: Handle<()>,
+    /// Streams between replicas end once it drops.
+    _peers: watch::Sender<Vec<Peer>>,
     /// Each head since the start, oldest first.
     heads: Arc<Mutex<Vec<Option<HeaderRecord>>>>,
 }
@@ -53,15 +57,23 @@ impl Host {
             operator_count,
             directory,
             max_sync_duration,
+            has_watcher: false,
             tuning: Tuning::default(),
             interceptor: None,
             running: None,
         }
     }
 
-    /// A host above the last operator is its twin, which has the same key.
     pub fn get_actor(&self) -> Actor {
-        Actor::Operator(self.index.min(self.operator_count - 1).into())
+        self.get_host_actor(self.index)
+    }
+
+    /// A twin has the key of the last operator.
+    fn get_host_actor(&self, index: u16) -> Actor {
+        match self.has_watcher && index == self.operator_count {
+            true => Actor::Watcher(0),
+            false => Actor::Operator(index.min(self.operator_count - 1).into()),
+        }
     }
 
     pub async fn start_replica(
@@ -71,19 +83,22 @@ impl Host {
         fixture: &Fixture,
     ) {
         let describe_peer = |index: u16| Peer {
-            address: Actor::Operator(index.into()).get_address(),
-            p2p_address: Some(tovana_api::HostPort::Socket(([127, 0, 0, 1], index).into())),
+            address: self.get_host_actor(index).get_address(),
+            p2p_address: (index < self.operator_count)
+                .then(|| tovana_api::HostPort::Socket(([127, 0, 0, 1], index).into())),
             url: format!("http://127.0.0.1:{index}"),
         };
         let (state, key) = (fixture.ledger.state.clone(), self.get_actor().derive_key());
+        let peer_count = self.operator_count + u16::from(self.has_watcher);
+        let peers = watch::Sender::new((0..peer_count).map(describe_peer).collect());
         let config = Config {
             genesis: fixture.ledger.genesis.clone().into(),
             load_genesis_state: Arc::new(move |_| Ok(state.clone())),
             data_directory: self.directory.path().into(),
             archive: self.open_archive(),
             identity_key: key.clone(),
-            peers: watch::channel((0..self.operator_count).map(describe_peer).collect()).1,
-            consensus: Some(ConsensusConfig {
+            peers: peers.subscribe(),
+            consensus: matches!(self.get_actor(), Actor::Operator(_)).then(|| ConsensusConfig {
                 key,
                 listen_address: ([127, 0, 0, 1], self.index).into(),
                 interceptor: self.interceptor.clone(),
@@ -103,7 +118,12 @@ impl Host {
                 recorded_heads.lock().push(views.borrow().get_record());
             }
         });
-        self.running = Some(RunningReplica { replica, process, handle, heads });
+        self.running = Some(RunningReplica { replica, process, handle, _peers: peers, heads });
+    }
+
+    /// Makes each job of the execution thread take `mean_delay` longer on average.
+    pub fn delay_execution(&self, mean_delay: Duration) {
+        *self.running.as_ref().unwrap().process.max_execution_delay.lock() = 2 * mean_delay;
     }
 
     /// Nothing settles in a simulation, so nothing is archived.

@@ -1,8 +1,10 @@
 //! Receipt latency across three regions while operators fail, in virtual time.
 //!
-//! Messages take the regions' delays, and computation takes under a millisecond for each job. There
-//! is no watcher, so a receipt counts when the node that took the transfer has committed it.
+//! Messages take the regions' delays, and computation takes under a millisecond for each job. A
+//! receipt counts once the node that took the transfer has its custody. In a run without a watcher,
+//! it counts once that node has committed it.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,9 +24,10 @@ use tovana_simulation::Random;
 use super::host::Host;
 use super::{Fixture, build_runner, enable_logging};
 use crate::consensus::exclusions::count_tolerated_faults;
+use crate::consensus::session::TERM_LENGTH;
 use crate::runtime::simulated::World;
 use crate::runtime::{self, Instant};
-use crate::{Block, Interceptor, Replica};
+use crate::{Block, Interceptor, Replica, get_unix_time_ms};
 
 const EPOCH_LENGTH: u32 = 20;
 const REGION_COUNT: u16 = 3;
@@ -55,11 +58,16 @@ struct FaultyLeader {
     is_active: Arc<AtomicBool>,
 }
 
+#[derive(Clone, Default)]
 struct Sample {
     host: u16,
     start: Duration,
     latency: Duration,
     leader: Option<Address>,
+    /// The parts of `latency` until the block's timestamp, and until its commit.
+    proposal_delay: Duration,
+    commit_delay: Duration,
+    view: u64,
 }
 
 struct Regions<'a> {
@@ -68,6 +76,7 @@ struct Regions<'a> {
     fixture: &'a Fixture,
     random: Random,
     hosts: Vec<Host>,
+    watcher: Option<Host>,
     faults: Vec<(u16, Fault)>,
     are_faults_active: Arc<AtomicBool>,
     /// Each host takes the transfers of its own user.
@@ -106,22 +115,36 @@ impl Interceptor for FaultyLeader {
 impl<'a> Regions<'a> {
     /// Returns once every host votes. Those with `faults` are correct until [`Self::start_faults`].
     async fn start(context: Context, fixture: &'a Fixture, faults: Vec<(u16, Fault)>) -> Self {
+        Self::start_with_watcher(context, fixture, faults, None).await
+    }
+
+    async fn start_with_watcher(
+        context: Context,
+        fixture: &'a Fixture,
+        faults: Vec<(u16, Fault)>,
+        watcher_region: Option<usize>,
+    ) -> Self {
         let count = fixture.ledger.genesis.get_committee().get_operators().len() as u16;
         let (world, are_faults_active) = (World::start(&context), Arc::default());
         world.links.lock().max_jitter = MAX_JITTER;
-        for link in (0..count).flat_map(|sender| (0..count).map(move |other| (sender, other))) {
-            let latency_ms = LATENCIES_MS[get_region(link.0)][get_region(link.1)];
-            world.links.lock().latencies.insert(link, Duration::from_millis(latency_ms));
+        let regions = Vec::from_iter((0..).zip((0..count).map(get_region).chain(watcher_region)));
+        for &(sender, sender_region) in &regions {
+            for &(recipient, recipient_region) in &regions {
+                let latency = Duration::from_millis(LATENCIES_MS[sender_region][recipient_region]);
+                world.links.lock().latencies.insert((sender, recipient), latency);
+            }
         }
         let mut hosts =
-            Vec::from_iter((0..count).map(|it| Host::new(it, count, MAX_SYNC_DURATION)));
+            Vec::from_iter(regions.iter().map(|it| Host::new(it.0, count, MAX_SYNC_DURATION)));
         for &(host, fault) in &faults {
             let leader = FaultyLeader { fault, is_active: Arc::clone(&are_faults_active) };
             hosts[usize::from(host)].interceptor = Some(Arc::new(leader));
         }
         for host in &mut hosts {
+            host.has_watcher = watcher_region.is_some();
             host.start_replica(&context, &world, fixture).await;
         }
+        let watcher = watcher_region.and_then(|_| hosts.pop());
         while !hosts.iter().all(|host| host.running.as_ref().unwrap().replica.is_voting()) {
             context.sleep(TRANSFER_INTERVAL).await;
         }
@@ -134,6 +157,7 @@ impl<'a> Regions<'a> {
             world,
             fixture,
             hosts,
+            watcher,
             faults,
             are_faults_active,
         }
@@ -144,8 +168,7 @@ impl<'a> Regions<'a> {
         self.are_faults_active.store(true, Ordering::Relaxed);
         for &(host, fault) in &self.faults {
             if let Fault::Busy(delay_ms) = fault {
-                let process = &self.hosts[usize::from(host)].running.as_ref().unwrap().process;
-                *process.max_execution_delay.lock() = Duration::from_millis(2 * delay_ms);
+                self.hosts[usize::from(host)].delay_execution(Duration::from_millis(delay_ms));
                 if self.faults.len() == self.hosts.len() {
                     continue;
                 }
@@ -157,6 +180,15 @@ impl<'a> Regions<'a> {
             if fault == Fault::Crash {
                 self.hosts[usize::from(host)].lose_power(&self.context).await;
             }
+        }
+    }
+
+    async fn start_watcher_fault(&mut self, fault: Fault) {
+        let watcher = self.watcher.as_mut().unwrap();
+        match fault {
+            Fault::Crash => watcher.lose_power(&self.context).await,
+            Fault::Busy(delay_ms) => watcher.delay_execution(Duration::from_millis(delay_ms)),
+            _ => panic!("{fault:?} is a fault of a leader"),
         }
     }
 
@@ -237,18 +269,25 @@ impl<'a> Regions<'a> {
         let transfer = SignedAction::sign(&replica.chain.network_id, &key, *nonce, action);
         *nonce += 1;
         let index = samples.lock().len();
-        samples.lock().push(Sample { host: host as u16, start, latency: NO_RECEIPT, leader: None });
+        let sample = Sample { host: host as u16, start, latency: NO_RECEIPT, ..Sample::default() };
+        samples.lock().push(sample);
+        let has_watcher = self.watcher.is_some();
         running.process.spawn(async move {
-            let start = Instant::now();
+            replica.prepare_custody(None);
+            let (start, start_ms) = (Instant::now(), get_unix_time_ms());
             let receipt = loop {
                 match replica.execute(transfer.clone().into()).await {
                     Ok(receipt) => break receipt,
                     Err(_) => runtime::sleep(4 * TRANSFER_INTERVAL).await,
                 }
             };
-            let sample = &mut samples.lock()[index];
-            sample.latency = start.elapsed();
-            sample.leader = Some(receipt.certified_header.header.leader);
+            let commit_delay = start.elapsed();
+            while has_watcher && replica.wait_for_custody(&receipt).await.is_err() {}
+            let (sample, header) = (&mut samples.lock()[index], &receipt.certified_header.header);
+            (sample.latency, sample.commit_delay) = (start.elapsed(), commit_delay);
+            (sample.leader, sample.view) = (Some(header.leader), header.view);
+            sample.proposal_delay =
+                Duration::from_millis(header.timestamp_ms.saturating_sub(start_ms));
         });
         Some(())
     }
@@ -265,6 +304,25 @@ impl<'a> Regions<'a> {
             latencies.get(latencies.len().checked_sub(1)? * percent / 100).copied()
         };
         (0..REGION_COUNT.into()).filter_map(get_percentile).max().unwrap()
+    }
+
+    /// Describes the slowest 1% of the transfers that began in `period`.
+    fn describe_tail(&self, period: &Range<Duration>) -> String {
+        let mut tail = self.samples.lock().clone();
+        tail.retain(|sample| period.contains(&sample.start) && sample.latency != NO_RECEIPT);
+        tail.sort_by_key(|sample| Reverse(sample.latency));
+        tail.truncate(tail.len().div_ceil(100));
+        let get_mean_ms = |read: fn(&Sample) -> Duration| {
+            tail.iter().map(read).sum::<Duration>().as_millis() / tail.len() as u128
+        };
+        let first_count = tail.iter().filter(|it| it.view % TERM_LENGTH.get() == 1).count();
+        format!(
+            "proposed after {}, committed after {}, released after {} ms; {}% in a term's first block",
+            get_mean_ms(|it| it.proposal_delay),
+            get_mean_ms(|it| it.commit_delay),
+            get_mean_ms(|it| it.latency),
+            100 * first_count / tail.len(),
+        )
     }
 
     /// Lists the hosts whose blocks gave receipts to the transfers that began in `period`.
@@ -395,7 +453,8 @@ fn print_latencies() {
         (read_variable("TOVANA_OPERATORS", 13), read_variable("TOVANA_FAULT", "crash".to_owned()));
     let (fixture, seconds) = (start_fixture(count), read_variable("TOVANA_SECONDS", 20));
     build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
-        let mut regions = Regions::start(context, &fixture, list_faults(&fault, count)).await;
+        let (faults, watcher_region) = (list_faults(&fault, count), read_variable("TOVANA_WATCHER_REGION", 0));
+        let mut regions = Regions::start_with_watcher(context, &fixture, faults, Some(watcher_region)).await;
         let mut phases = Vec::new();
         let mut run_phase = async |regions: &mut Regions, name, seconds| {
             let skipped_count = regions.count_skipped_terms();
@@ -405,6 +464,9 @@ fn print_latencies() {
         let healthy_seconds = regions.random.random_range(2..6);
         run_phase(&mut regions, "start", healthy_seconds).await;
         regions.start_faults().await;
+        if let Ok(name) = std::env::var("TOVANA_WATCHER_FAULT") {
+            regions.start_watcher_fault(list_faults(&name, count)[0].1).await;
+        }
         run_phase(&mut regions, "failure", seconds).await;
         run_phase(&mut regions, "afterwards", seconds).await;
         regions.run_load(5).await;
@@ -412,6 +474,7 @@ fn print_latencies() {
             let [p50, p99, max] = [50, 99, 100].map(|it| regions.get_latency(&period, it).as_millis());
             let leader_count = regions.list_leaders(&period).len();
             println!("{name}: p50 {p50}, p99 {p99}, max {max} ms; {leader_count} leaders, {skipped_count} skipped terms");
+            println!("  slowest 1%: {}", regions.describe_tail(&period));
         }
     });
 }

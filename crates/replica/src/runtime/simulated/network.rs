@@ -1,16 +1,18 @@
 //! Streams and HTTP requests between processes. No socket is opened.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::http::{Request, Response, StatusCode};
 use borsh::BorshDeserialize;
 use bytes::{Bytes, BytesMut};
 use commonware_runtime::{Error, IoBufs};
+use futures::{StreamExt as _, stream};
 use rand::RngExt;
 use reqwest::RequestBuilder;
 use tokio::sync::{mpsc, oneshot};
@@ -40,7 +42,9 @@ pub struct Links {
 }
 
 type Connection = (SocketAddr, Sink, Stream);
-type Exchange = (Request<Body>, oneshot::Sender<Response<Bytes>>);
+/// The chunks of a response, each with the time at which it was sent. `None` ends the response.
+type Chunks = mpsc::UnboundedReceiver<(Instant, Option<Bytes>)>;
+type Exchange = (Request<Body>, oneshot::Sender<Response<Chunks>>);
 
 #[derive(Default)]
 pub(super) struct Sockets {
@@ -81,8 +85,15 @@ impl Process {
                 let response = router.clone().oneshot(request);
                 spawn(async move {
                     let (parts, body) = response.await.unwrap().into_parts();
-                    let body = to_bytes(body, usize::MAX).await.unwrap();
-                    sender.send(Response::from_parts(parts, body)).ok();
+                    let (chunk_sender, chunks) = mpsc::unbounded_channel();
+                    sender.send(Response::from_parts(parts, chunks)).ok();
+                    let mut body = body.into_data_stream();
+                    while !chunk_sender.is_closed()
+                        && let Some(chunk) = body.next().await
+                    {
+                        chunk_sender.send((Instant::now(), Some(chunk.unwrap()))).ok();
+                    }
+                    chunk_sender.send((Instant::now(), None)).ok();
                 });
             }
         });
@@ -139,9 +150,22 @@ pub async fn send_request(request: RequestBuilder) -> reqwest::Result<reqwest::R
     let server = world.sockets.lock().servers.get(&peer).filter(|_| !is_cut).cloned();
     server.map(|server| server.send((builder.body(body.into()).unwrap(), sender)).ok());
     let response = timeout(REQUEST_TIMEOUT, receiver).await.ok().and_then(Result::ok);
-    sleep(world.draw_latency((peer, process.host))).await;
-    let failure = Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).body(Bytes::new());
-    Ok(response.unwrap_or(failure.unwrap()).into())
+    let latency = world.draw_latency((peer, process.host));
+    sleep(latency).await;
+    let Some(response) = response else {
+        let failure = Response::builder().status(StatusCode::SERVICE_UNAVAILABLE);
+        return Ok(failure.body(Bytes::new()).unwrap().into());
+    };
+    Ok(response.map(|chunks| receive_body(chunks, latency)).into())
+}
+
+/// The body fails if its server is killed.
+fn receive_body(chunks: Chunks, latency: Duration) -> reqwest::Body {
+    reqwest::Body::wrap_stream(stream::try_unfold(chunks, move |mut chunks| async move {
+        let (send_time, chunk) = chunks.recv().await.ok_or(io::ErrorKind::ConnectionReset)?;
+        sleep_until(send_time + latency).await;
+        io::Result::Ok(chunk.map(|chunk| (chunk, chunks)))
+    }))
 }
 
 impl PageReader {
