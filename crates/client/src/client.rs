@@ -76,7 +76,8 @@ impl Client {
     }
 
     /// Measures the round trip to each node, and from then on asks the nearest operators first.
-    /// That saves a long-lived client up to one round trip between regions on each receipt.
+    /// That saves a long-lived client up to one round trip between regions on each receipt. It reads
+    /// the watcher registry meanwhile, for which the first submission would otherwise wait.
     pub async fn prefer_nearby_operators(&self) {
         const PROBE_COUNT: usize = 6;
         // The first probes open the connections.
@@ -89,7 +90,10 @@ impl Client {
             }
             Some(shortest)
         };
-        let round_trips = futures::future::join_all(self.get_nodes().iter().map(measure)).await;
+        let probes = futures::future::join_all(self.get_nodes().iter().map(measure));
+        // A submission repeats a failed read, and reports its error.
+        let read = timeout(REGISTRY_READ_TIMEOUT, self.refresh_registry());
+        let (round_trips, _) = futures::join!(probes, read);
         self.directory.prefer_nearby(&round_trips);
     }
 

@@ -50,16 +50,21 @@ struct PostedTag {
     outputs: [TxOut; 2],
 }
 
-/// Fails with the reason why the registry is unreadable.
-type Confirmation = WeakShared<BoxFuture<'static, Result<(), String>>>;
+/// A read that concurrent callers share. It fails with the reason why the registry is unreadable.
+type SharedRead = WeakShared<BoxFuture<'static, Result<(), String>>>;
+
+/// A copy this close to [`MAX_REGISTRY_AGE`] is renewed in the background, so that no request of a
+/// busy client waits for the base ledger.
+const REFRESH_MARGIN: Duration = Duration::from_mins(1);
 
 pub(crate) struct RegistryCache {
     snapshot: parking_lot::Mutex<RegistrySnapshot>,
     /// When `snapshot` was last known to be current.
     read_time: parking_lot::Mutex<Option<SystemTime>>,
     reader_lock: tokio::sync::Mutex<()>,
+    refresh: parking_lot::Mutex<Option<SharedRead>>,
     /// The newest confirmation of a takeover, with that takeover's height.
-    confirmation: parking_lot::Mutex<Option<(SideHeight, Confirmation)>>,
+    confirmation: parking_lot::Mutex<Option<(SideHeight, SharedRead)>>,
 }
 
 impl RegistryCache {
@@ -74,6 +79,7 @@ impl RegistryCache {
             snapshot: snapshot.into(),
             read_time: None.into(),
             reader_lock: ().into(),
+            refresh: None.into(),
             confirmation: None.into(),
         }
     }
@@ -114,10 +120,37 @@ impl Client {
     /// Fails unless the copy is recent, because a retired committee could otherwise forge any proof.
     pub(crate) async fn refresh_registry(&self) -> Result<(), NodeError> {
         let age = self.registry.read_time.lock().and_then(|time| time.elapsed().ok());
-        if self.get_rules().has_watcher_registry() && age.is_none_or(|age| age > MAX_REGISTRY_AGE) {
-            self.read_registry_once().await?;
+        let is_within = |limit| age.is_some_and(|age| age <= limit);
+        if !self.get_rules().has_watcher_registry() || is_within(MAX_REGISTRY_AGE - REFRESH_MARGIN)
+        {
+            return Ok(());
+        }
+        let (read, is_new) = self.share_refresh();
+        if !is_within(MAX_REGISTRY_AGE) {
+            return read.await.map_err(NodeError::UnreadableRegistry);
+        }
+        if is_new {
+            tovana_platform::spawn(read);
         }
         Ok(())
+    }
+
+    /// Returns the running read of the registry, or else a new one, and whether it is new. Separate
+    /// reads would each open a connection, and then wait for each other.
+    fn share_refresh(&self) -> (impl Future<Output = Result<(), String>> + use<>, bool) {
+        let mut newest = self.registry.refresh.lock();
+        let running =
+            newest.as_ref().and_then(WeakShared::upgrade).filter(|it| it.peek().is_none());
+        if let Some(running) = running {
+            return (running, false);
+        }
+        let client = self.clone().with_timeout(Duration::ZERO);
+        let read = async move {
+            client.connect_and_read_registry().await.map(drop).map_err(|error| error.to_string())
+        };
+        let read = read.boxed().shared();
+        *newest = read.downgrade();
+        (read, true)
     }
 
     /// The caller's own loop retries, and reports the cause.

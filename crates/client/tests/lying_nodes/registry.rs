@@ -1,5 +1,9 @@
 //! A wallet of era 2 on a real base ledger, where all 40 operators and a retired committee lie.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, SystemTime};
+
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
@@ -180,7 +184,7 @@ async fn nothing_is_submitted_without_a_recent_registry() {
     let network = fixture.client.get_network().clone();
     // No mock node has the routes of the base ledger.
     fixture.restart_wallet(Network { base_url: network.nodes[0].api_url.clone(), ..network });
-    let now = std::time::SystemTime::now();
+    let now = SystemTime::now();
     fixture
         .client
         .restore_recent_registry(snapshot.clone(), now - 2 * tovana_client::MAX_REGISTRY_AGE);
@@ -425,4 +429,52 @@ async fn concurrent_receipts_share_the_confirmation_of_a_takeover() {
     }
     let request_count = fixture.chain.lock().replaced_response_count;
     assert!(request_count <= RECEIPT_COUNT / 4, "the watcher got {request_count} requests");
+}
+
+#[tokio::test]
+async fn concurrent_submissions_share_one_read_of_the_registry() {
+    let mut fixture = start_fixture(Era::NEWEST).await;
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&request_count);
+    let router = axum::Router::new().fallback(async move || {
+        counter.fetch_add(1, Ordering::Relaxed);
+        axum::http::StatusCode::NOT_FOUND
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let base_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    fixture.restart_wallet(Network { base_url, ..fixture.client.get_network().clone() });
+
+    let requests = (0..64).map(|_| fixture.client.build_custody_request());
+    assert!(futures::future::join_all(requests).await.iter().all(Result::is_err));
+    // One request reads the tip, and one opens a connection for the watcher's leases.
+    assert_eq!(request_count.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test]
+async fn registry_is_read_while_operators_are_probed_and_again_before_it_expires() {
+    let fixture = start_fixture(Era::NEWEST).await;
+    let client = &fixture.client;
+    let has_successor =
+        || client.get_registry_snapshot().registry.is_cosigning(&get_address(SUCCESSOR));
+    let start_height = client.get_registry_snapshot().height;
+    fixture.sign_new_committee(GENESIS_WATCHER, 1).await;
+    let probe = async {
+        while client.get_registry_snapshot().height == start_height {
+            client.prefer_nearby_operators().await;
+        }
+    };
+    tokio::time::timeout(Duration::from_mins(2), probe).await.unwrap();
+
+    fixture.admit_successor().await;
+    let read_time = SystemTime::now() - tovana_client::MAX_REGISTRY_AGE + Duration::from_secs(59);
+    client.restore_recent_registry(client.get_registry_snapshot(), read_time);
+    let request = client.build_custody_request().await.unwrap();
+    assert!(!request.watchers.contains(&get_address(SUCCESSOR)), "the request waited for the read");
+    let refresh = async {
+        while !has_successor() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_mins(2), refresh).await.unwrap();
 }
