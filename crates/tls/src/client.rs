@@ -36,7 +36,8 @@ impl Identity {
 impl Identity {
     /// Starts an HTTP/1.1 client. No redirect or proxy variable can point it at another host.
     pub fn build_client(self) -> ClientBuilder {
-        self.build_client_for("http/1.1")
+        // A server closes a connection after 30 idle seconds, and a request at that instant fails.
+        self.build_client_for("http/1.1").pool_idle_timeout(std::time::Duration::from_secs(20))
     }
 
     /// As [`Self::build_client`], for HTTP/2 with or without TLS.

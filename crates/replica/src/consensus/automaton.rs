@@ -5,6 +5,7 @@
 //! runs while those votes travel, and decides the finalize vote.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
@@ -28,6 +29,8 @@ use crate::tasks::FailureSignal;
 /// A block further above the head executes only when its verdict or its commit needs that. Each early
 /// execution keeps every state since the head at its start, so a lagging operator would keep all.
 const MAX_EARLY_BLOCKS: u64 = 32;
+/// A block becomes fresh when this operator commits its ancestors, or reaches the base ledger again.
+const FRESHNESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Clone)]
 pub struct Automaton {
@@ -86,8 +89,8 @@ impl Automaton {
     async fn check_proposal(self, context: ConsensusContext, id: BlockId) -> Option<bool> {
         let block = self.blocks.receive_block(id).await;
         wait_for_timestamp(&block).await;
-        if !self.application.is_fresh(&block) {
-            return None;
+        while !self.application.is_fresh(&block) {
+            runtime::sleep(FRESHNESS_POLL_INTERVAL).await;
         }
         if block.count_operations() > self.application.chain.tuning.max_block_operations {
             let (view, operation_count) = (id.view, block.count_operations());

@@ -44,7 +44,10 @@ async fn a_watcher_forwards_to_distant_operators_and_a_restarted_one_votes_again
         });
     }
     cluster.peers.send_replace(peers);
-    // The watcher's first transfer may still go to a former URL.
+    // The forwarder keeps a list of URLs for one second for each operator.
+    cluster.stop_node(4).await;
+    cluster.start_node(4).await;
+    wait_until(|| cluster.get_replica(4).is_synced()).await;
     for _ in 0..3 {
         cluster.execute_transfers(4, 1).await;
     }
