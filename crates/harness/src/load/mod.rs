@@ -187,9 +187,7 @@ impl Generator {
                 self.start_request(request, start_us + request.offset.as_micros() as u64);
             }
             (0..self.batches.len()).for_each(|affinity| self.send_batch(affinity));
-            for (fillers, affinity) in self.sender.take_fillers() {
-                self.spawn_task(self.sender.clone().send_transfers(fillers, affinity));
-            }
+            self.send_fillers();
             while let Some(result) = self.tasks.try_join_next() {
                 result??;
             }
@@ -224,6 +222,16 @@ impl Generator {
                 self.spawn_task(async move {
                     users.withdraw_under_load(sender, amount, &nonces).await.map(drop)
                 });
+            }
+        }
+    }
+
+    /// With a request for each sender, slow refusals would multiply the requests, and so become slower.
+    fn send_fillers(&mut self) {
+        for (affinity, mut fillers) in (0..).zip(self.sender.take_fillers(self.batches.len())) {
+            while !fillers.is_empty() {
+                let batch = fillers.drain(..fillers.len().min(MAX_BATCH_OPERATIONS)).collect();
+                self.spawn_task(self.sender.clone().send_transfers(batch, affinity));
             }
         }
     }

@@ -12,7 +12,6 @@ use scopeguard::ScopeGuard;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tovana_client::api::ErrorCode;
-use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
 use tovana_client::{Client, Resolution, Submission};
 use tovana_protocol::{Action, Amount, Operation, OperationId, encode};
 
@@ -190,15 +189,13 @@ impl TransferSender {
         }
     }
 
-    /// Returns, with their affinity, batches of minimal transfers for the refused nonces that block
-    /// an idle sender's later ones.
-    pub fn take_fillers(&self) -> Vec<(Vec<Transfer>, usize)> {
-        let mut batches = Vec::new();
+    /// Returns, for each of `operator_count` affinities, minimal transfers for the refused nonces
+    /// that block an idle sender's later ones.
+    pub fn take_fillers(&self, operator_count: usize) -> Vec<Vec<Transfer>> {
+        let mut batches = Vec::from_iter((0..operator_count).map(|_| Vec::new()));
         for (sender, nonces) in self.accounts.nonces.take_idle_gaps(Instant::now() - FILLER_DELAY) {
-            for nonces in Vec::from_iter(nonces).chunks(MAX_BATCH_OPERATIONS) {
-                let fillers = nonces.iter().map(|nonce| self.build_filler(sender, *nonce));
-                batches.push((fillers.collect(), self.get_affinity(sender)));
-            }
+            let fillers = nonces.into_iter().map(|nonce| self.build_filler(sender, nonce));
+            batches[self.get_affinity(sender) % operator_count].extend(fillers);
         }
         batches
     }
