@@ -446,6 +446,33 @@ fn no_receipt_takes_a_second_during_a_change_of_committee() {
 }
 
 #[test]
+fn a_slow_dead_or_distant_watcher_adds_at_most_250_ms() {
+    enable_logging();
+    let fixture = &start_fixture(7);
+    let measure_latencies = |watcher_region, faults: Vec<Fault>| {
+        build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
+            let mut regions =
+                Regions::start_with_watcher(context, fixture, Vec::new(), Some(watcher_region))
+                    .await;
+            regions.run_load(3).await;
+            let mut periods = vec![regions.run_load(4).await];
+            for fault in faults {
+                regions.run_load(1).await;
+                regions.start_watcher_fault(fault).await;
+                periods.push(regions.run_load(4).await);
+            }
+            regions.run_load(2).await;
+            Vec::from_iter(periods.iter().map(|period| regions.get_latency(period, 99)))
+        })
+    };
+    let mut latencies = measure_latencies(0, vec![Fault::Busy(80), Fault::Crash]);
+    latencies.extend(measure_latencies(2, Vec::new()));
+    println!("p99 with a central, slow, dead and distant watcher: {latencies:?}");
+    assert!(latencies[0] < Duration::from_millis(420));
+    assert!(latencies.iter().all(|it| *it <= latencies[0] + Duration::from_millis(250)));
+}
+
+#[test]
 #[ignore = "a benchmark"]
 fn print_latencies() {
     enable_logging();
