@@ -86,7 +86,10 @@ pub async fn enforce_deadlines(
 fn check_leader(chain: &Chain, leaders: &Leaders, speculation: &Speculation) {
     let now = Instant::now();
     let head_view = chain.get_view().get_head_in_epoch().map_or(0, |head| head.header.view);
+    let backlog = chain.mempool.count_backlog();
     let mut pacemaker = leaders.pacemaker.lock();
+    pacemaker.set_backlog(backlog);
+    leaders.clock.set_slowdown(pacemaker.get_slowdown());
     pacemaker.record_head(head_view, now);
     pacemaker.detect_offline_operators(now);
     let deadline = pacemaker.check_deadline(now);

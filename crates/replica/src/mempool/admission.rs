@@ -48,7 +48,9 @@ pub fn admit_owned(chain: &Chain, operations: Vec<(OperationId, Vec<u8>, Waiter)
             Err(error) => waiter.notify(Err(error)),
         }
     }
-    let mut refused_count = chain.mempool.screen_owned(&mut decoded);
+    let mut refused_count = chain
+        .mempool
+        .screen_owned(&mut decoded, |sender| chain.get_view().state.get_account(sender).nonce);
     let operations = decoded.iter().map(|(pending, _)| &pending.operation);
     let verdicts = verify_actions(&chain.network_id, operations);
     let mut candidates = Vec::with_capacity(decoded.len());

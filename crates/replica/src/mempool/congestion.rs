@@ -1,9 +1,9 @@
 //! Refuses the excess when clients offer more than the chain executes.
 //!
 //! A fixed limit would either refuse bursts or let a queue of many seconds build up. So the limit
-//! is high until this node's operations are late in block after block, or no block comes. It then
-//! falls to what the chain executes of them in [`TARGET_DELAY`], and stays there while anything is
-//! refused.
+//! is high until this node's operations are late in block after block, or more wait than the chain
+//! executes in [`TARGET_DELAY`] for longer than a burst lasts. It then falls to that number, and stays
+//! there while anything is refused.
 //!
 //! Only operations that could execute when they arrived count as late. The others also wait for
 //! their sender's earlier nonces, and refusing more would only hold those up.
@@ -20,6 +20,9 @@ use crate::runtime::Instant;
 const TARGET_DELAY: Duration = Duration::from_millis(700);
 /// The backlog of one failed leader drains sooner than this.
 const MIN_LATE_TIME: Duration = Duration::from_millis(300);
+/// A backlog that grows for longer is no burst. Commits would show that only seconds later, because
+/// the first blocks of an overload are the slowest.
+const BURST_TIME: Duration = Duration::from_millis(500);
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// The limit stays for this long after the last sign of congestion, so that it does not oscillate.
 const HOLD_TIME: Duration = Duration::from_secs(1);
@@ -41,6 +44,8 @@ pub struct Congestion {
     /// From the commit that showed the last congestion, until that ends.
     congested: Option<Range<Instant>>,
     refusing_until: Option<Instant>,
+    /// Since when the backlog has been too large to drain in time.
+    excess_since: Option<Instant>,
 }
 
 /// The owned operations of one commit.
@@ -84,8 +89,8 @@ impl Limit {
 
 impl Congestion {
     pub fn new(max_weight: usize) -> Self {
-        let (commits, late_since, congested, refusing_until) = Default::default();
-        Self { max_weight, commits, late_since, congested, refusing_until }
+        let (commits, late_since, congested, refusing_until, excess_since) = Default::default();
+        Self { max_weight, commits, late_since, congested, refusing_until, excess_since }
     }
 
     pub fn record_commit(&mut self, sample: &CommitSample, now: Instant) {
@@ -95,6 +100,15 @@ impl Congestion {
         self.late_since = (mean_delay > TARGET_DELAY).then(|| self.late_since.unwrap_or(now));
         if self.late_since.is_some_and(|start| now >= start + MIN_LATE_TIME) {
             self.congested = Some(self.get_start(now).unwrap_or(now)..now + HOLD_TIME);
+        }
+    }
+
+    /// `weight` is that of the owned operations that wait only for the chain.
+    pub fn record_backlog(&mut self, weight: usize, now: Instant) {
+        if weight >= BACKLOG_LIMIT.max(self.estimate_drainable_weight(now)) {
+            self.excess_since.get_or_insert(now);
+        } else if !self.is_refusing(now) {
+            self.excess_since = None;
         }
     }
 
@@ -120,16 +134,20 @@ impl Congestion {
     pub fn get_limit(&self, now: Instant) -> Limit {
         let mut shared = self.max_weight;
         let start = self.get_start(now);
-        let is_stalled = self.commits.back().is_some_and(|(time, _)| now >= *time + RATE_WINDOW);
-        if start.is_some() || is_stalled {
-            let recent = self.commits.iter().filter(|(time, _)| now < *time + RATE_WINDOW);
-            let weight: usize = recent.map(|(_, weight)| weight).sum();
-            let drainable = weight as f64 * TARGET_DELAY.div_duration_f64(RATE_WINDOW);
+        let has_excess = self.excess_since.is_some_and(|time| now >= time + BURST_TIME);
+        if start.is_some() || has_excess {
             let is_backlog = start.is_none_or(|start| now < start + BACKLOG_TIME);
             let min_limit = if is_backlog { BACKLOG_LIMIT } else { MIN_LIMIT };
-            shared = shared.min(min_limit.max(drainable as usize));
+            shared = shared.min(min_limit.max(self.estimate_drainable_weight(now)));
         }
         Limit { shared, first_operation: shared + shared / 2 }
+    }
+
+    /// Returns the weight of owned operations that the chain executes in [`TARGET_DELAY`].
+    fn estimate_drainable_weight(&self, now: Instant) -> usize {
+        let recent = self.commits.iter().filter(|(time, _)| now < *time + RATE_WINDOW);
+        let weight: usize = recent.map(|(_, weight)| weight).sum();
+        (weight as f64 * TARGET_DELAY.div_duration_f64(RATE_WINDOW)) as usize
     }
 }
 
@@ -157,12 +175,33 @@ mod tests {
     }
 
     #[test]
-    fn the_limit_falls_while_no_block_comes() {
+    fn a_burst_is_admitted_and_the_limit_falls_if_it_does_not_drain() {
         let (now, mut congestion) = (Instant::now(), Congestion::new(MAX_WEIGHT));
-        congestion.record_commit(&CommitSample::default(), now);
-        let limits = [RATE_WINDOW / 2, RATE_WINDOW, 9 * BACKLOG_TIME]
-            .map(|delay| congestion.get_limit(now + delay).shared);
-        assert_eq!(limits, [MAX_WEIGHT, BACKLOG_LIMIT, BACKLOG_LIMIT]);
+        let steps = [
+            (Duration::ZERO, 40_000),
+            (BURST_TIME / 2, 40_000),
+            (BURST_TIME, 40_000),
+            (9 * BACKLOG_TIME, BACKLOG_LIMIT),
+            (10 * BACKLOG_TIME, 0),
+        ];
+        let limits = steps.map(|(delay, weight)| {
+            congestion.record_backlog(weight, now + delay);
+            congestion.get_limit(now + delay).shared
+        });
+        assert_eq!(limits, [MAX_WEIGHT, MAX_WEIGHT, BACKLOG_LIMIT, BACKLOG_LIMIT, MAX_WEIGHT]);
+    }
+
+    #[test]
+    fn a_backlog_that_the_chain_drains_in_time_is_no_excess() {
+        let (mut now, mut congestion) = (Instant::now(), Congestion::new(MAX_WEIGHT));
+        let mut sample = CommitSample::default();
+        sample.add_operation(10_000, Some(TARGET_DELAY / 2));
+        for _ in 0..20 {
+            now += RATE_WINDOW / 4;
+            congestion.record_commit(&sample, now);
+            congestion.record_backlog(14_000, now);
+            assert_eq!(congestion.get_limit(now).shared, MAX_WEIGHT);
+        }
     }
 
     #[test]

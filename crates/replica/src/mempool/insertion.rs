@@ -9,7 +9,7 @@ use super::admission::{Candidate, Readiness};
 use super::congestion::{Congestion, Limit};
 use super::queues::Queues;
 use super::stripes::{STRIPE_COUNT, Weights};
-use super::{Mempool, Pending, Slot, Waiter};
+use super::{Mempool, Pending, Waiter};
 use crate::SubmitError;
 use crate::runtime::Instant;
 
@@ -29,27 +29,51 @@ struct Room {
 impl Room {
     /// Operations behind nonce gaps do not count against the congestion limit. Otherwise they could
     /// keep out the very operations that they wait for.
-    fn admits(&self, queues: &Queues, slot: Slot) -> bool {
-        let (Weights { owned, gapped, .. }, count) =
-            (self.weights, queues.count_predecessors(slot));
-        self.max_limit.has_room(owned, count) && self.limit.has_room(owned - gapped, count)
+    fn admits(&self, predecessor_count: usize) -> bool {
+        self.max_limit.has_room(self.weights.owned, predecessor_count)
+            && self.limit.has_room(self.weights.get_backlog(), predecessor_count)
     }
 }
 
 impl Mempool {
-    /// Refuses what has no room before it is verified, which keeps overload cheap. Returns the
-    /// number of refusals.
-    pub(super) fn screen_owned(&self, operations: &mut Vec<(Pending, Waiter)>) -> usize {
-        let now = Instant::now();
-        let room = self.measure_room(&self.congestion.lock(), now);
+    /// Refuses what [`Self::insert_owned`] would refuse, before it is verified, which keeps overload
+    /// cheap. Returns the number of refusals.
+    pub(super) fn screen_owned(
+        &self,
+        operations: &mut Vec<(Pending, Waiter)>,
+        get_nonce: impl Fn(&Address) -> u64,
+    ) -> usize {
+        let (mut congestion, now) = (self.congestion.lock(), Instant::now());
+        let (mut room, was_refusing) =
+            (self.measure_room(&mut congestion, now), congestion.is_refusing(now));
+        drop(congestion);
+        // By sender, the last nonce that has passed, and how many have.
+        let (mut passed, mut is_full) = (ahash::HashMap::<Address, (u64, usize)>::default(), false);
         let is_refused = |(pending, _): &mut (Pending, Waiter)| {
-            let slot = pending.get_slot();
+            let slot @ (sender, nonce) = pending.get_slot();
             let mut queues = self.stripes.lock_stripe(slot);
-            !room.admits(&queues, slot) && queues.get_owned(slot).is_none()
+            if queues.get_owned(slot).is_some() {
+                return false;
+            }
+            let (last_nonce, passed_count) = passed.get(&sender).copied().unzip();
+            if !room.admits(queues.count_predecessors(slot) + passed_count.unwrap_or(0)) {
+                is_full = true;
+                return true;
+            }
+            let lacks_predecessor = nonce.checked_sub(1).is_some_and(|previous| {
+                last_nonce != Some(previous) && queues.get_mut((sender, previous)).is_none()
+            });
+            drop(queues);
+            if (was_refusing || is_full) && lacks_predecessor && nonce > get_nonce(&sender) {
+                return true;
+            }
+            passed.insert(sender, (nonce, passed_count.unwrap_or(0) + 1));
+            room.weights.owned += pending.get_weight();
+            false
         };
         let refused = operations.extract_if(.., is_refused);
         let count = refused.map(|(_, waiter)| waiter.notify(Err(SubmitError::Overloaded))).count();
-        if count > 0 {
+        if is_full {
             self.congestion.lock().record_refusal(now);
         }
         count
@@ -58,7 +82,7 @@ impl Mempool {
     /// Returns the number of operations that had no room.
     pub(super) fn insert_owned(&self, candidates: Vec<Candidate>) -> usize {
         let (mut congestion, now) = (self.congestion.lock(), Instant::now());
-        let (mut room, mut refused_count) = (self.measure_room(&congestion, now), 0);
+        let (mut room, mut refused_count) = (self.measure_room(&mut congestion, now), 0);
         let gap_limit = Limit::from_weight(self.get_max_gapped_weight());
         let first_number = self.stripes.reserve_sequence_numbers(candidates.len());
         let mut inserted = Vec::with_capacity(candidates.len());
@@ -70,7 +94,7 @@ impl Mempool {
             let is_gap_refused = is_gapped
                 && (congestion.is_refusing(now)
                     || !gap_limit.has_room(room.weights.gapped, queues.count_owned(&sender)));
-            let has_room = room.admits(&queues, slot);
+            let has_room = room.admits(queues.count_predecessors(slot));
             match queues.get_owned(slot) {
                 Some(entry) if entry.pending.id == pending.id => entry.add_waiter(waiter),
                 Some(_) => waiter.notify(Err(SubmitError::NoncePending { nonce })),
@@ -164,9 +188,10 @@ impl Mempool {
         self.max_owned_weight / 4
     }
 
-    fn measure_room(&self, congestion: &Congestion, now: Instant) -> Room {
-        let (max_limit, limit) = (congestion.get_max_limit(), congestion.get_limit(now));
-        Room { max_limit, limit, weights: self.stripes.sum_weights() }
+    fn measure_room(&self, congestion: &mut Congestion, now: Instant) -> Room {
+        let weights = self.stripes.sum_weights();
+        congestion.record_backlog(weights.get_backlog(), now);
+        Room { max_limit: congestion.get_max_limit(), limit: congestion.get_limit(now), weights }
     }
 }
 

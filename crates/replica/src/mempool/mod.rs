@@ -105,6 +105,11 @@ impl Mempool {
         self.stripes.sum_weights().total
     }
 
+    /// Counts the operations of this node's clients that wait only for the chain.
+    pub fn count_backlog(&self) -> usize {
+        self.stripes.sum_weights().get_backlog()
+    }
+
     pub fn watch_insertions(&self) -> watch::Receiver<()> {
         self.insertions.subscribe()
     }

@@ -57,7 +57,7 @@ impl Simulation {
         self.submission_count += 1;
         self.open_submissions.insert(index, pending.id);
         let mut operations = vec![(pending, Waiter { index, outcomes: self.sender.clone() })];
-        self.mempool.screen_owned(&mut operations);
+        self.mempool.screen_owned(&mut operations, |_| u64::MAX);
         let to_candidate =
             |(pending, waiter)| Candidate { pending, waiter, readiness: Readiness::Executable };
         self.mempool.insert_owned(operations.into_iter().map(to_candidate).collect());

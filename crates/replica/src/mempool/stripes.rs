@@ -36,6 +36,13 @@ pub struct Weights {
     pub gapped: usize,
 }
 
+impl Weights {
+    /// Returns the weight of the owned operations that wait only for the chain.
+    pub fn get_backlog(self) -> usize {
+        self.owned - self.gapped
+    }
+}
+
 impl Stripes {
     pub fn lock_stripe(&self, (sender, _): Slot) -> MutexGuard<'_, Queues> {
         self.stripes[self.hasher.hash_one(sender) as usize % STRIPE_COUNT].0.lock()

@@ -92,6 +92,27 @@ fn a_sender_that_fills_the_mempool_leaves_room_for_others_and_no_nonce_gap() {
 }
 
 #[test]
+fn no_operation_that_follows_a_refusal_or_exceeds_the_room_reaches_verification() {
+    let (mempool, now) = (Mempool::new(850), Instant::now());
+    let screen = |slots: Vec<(u8, u64)>| {
+        let build = |(sender, nonce)| {
+            let waiter = Waiter { index: 0, outcomes: mpsc::unbounded_channel().0 };
+            (build_pending(sender, nonce, now), waiter)
+        };
+        let mut operations = slots.into_iter().map(build).collect();
+        mempool.screen_owned(&mut operations, |_| 5);
+        let slots = operations.into_iter().map(|(pending, _)| pending.get_slot());
+        Vec::from_iter(slots.map(|(sender, nonce)| (sender.0[0], nonce)))
+    };
+    assert_eq!(screen(vec![(1, 7)]), [(1, 7)], "an idle node takes nonces in any order");
+
+    let burst = (5..2_000).map(|nonce| (1, nonce));
+    let others = [(2, 7), (2, 8), (3, 4), (3, 5), (3, 6), (3, 8)];
+    let passed = screen(burst.chain(others).collect());
+    assert_eq!(passed[799..], [(1, 804), (3, 4), (3, 5), (3, 6)]);
+}
+
+#[test]
 fn operations_behind_nonce_gaps_leave_room_for_executable_ones() {
     let (mempool, now) = (Mempool::new(1_000), Instant::now());
     let submit_descending = |sender, count| {

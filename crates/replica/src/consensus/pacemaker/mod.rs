@@ -10,7 +10,8 @@
 //!   commits, and for some turns those whose term failed under load. An operator that a quorum suspects leaves the schedule. See [`suspicions`].
 //! - **Backoff.** When most terms time out, the timeouts are too short for the load or the network.
 //!   They double, and shrink again after a term that the shorter ones would have allowed. They
-//!   also follow this node's own disk and the voters' speed, which it knows before any term fails.
+//!   also follow this node's own disk, its backlog and the voters' speed, which it knows before any term
+//!   fails.
 
 mod backoff;
 mod finality;
@@ -48,6 +49,11 @@ const SAMPLE_COUNT: usize = 64;
 const BUSY_BLOCK_OPERATIONS: usize = 512;
 /// One such block may be the start of a burst, which the median does not show yet.
 const FULL_BLOCK_OPERATIONS: usize = 8 * BUSY_BLOCK_OPERATIONS;
+/// The timeouts grow by their base for each this many operations that wait at all operators. At
+/// 3,000 a second, a dead leader's term ends before as many wait.
+const BACKLOG_PER_SLOWDOWN: usize = 4_096;
+/// A slow leader causes a backlog too, and gains no more time than this from it.
+const MAX_BACKLOG_SLOWDOWN: usize = 4;
 /// The proposal, the notarize vote and the finalize vote each wait for a sync.
 const SYNCS_PER_TIMEOUT: u32 = 3;
 /// For this many turns after one of its terms failed, this node does not rely on its predecessor.
@@ -141,7 +147,9 @@ pub struct Pacemaker {
     awaited_commit: (u64, Instant),
     last_own_lag: Option<Instant>,
     /// The slowdown that this node's disk needs.
-    min_slowdown: u32,
+    disk_slowdown: u32,
+    /// The slowdown that the waiting operations need.
+    backlog_slowdown: u32,
 }
 
 impl Pacemaker {
@@ -168,14 +176,15 @@ impl Pacemaker {
             finality: Finality::default(),
             awaited_commit: (0, now),
             last_own_lag: None,
-            min_slowdown: 1,
+            disk_slowdown: 1,
+            backlog_slowdown: 1,
             schedule: Schedule::new(owners),
         }
     }
 
     /// The factor by which all timeouts are longer than configured.
     pub fn get_slowdown(&self) -> u32 {
-        self.get_network_slowdown().max(self.min_slowdown)
+        self.get_network_slowdown().max(self.disk_slowdown).max(self.backlog_slowdown)
     }
 
     /// Returns the least time between two blocks. Each block costs every operator a round of
@@ -187,7 +196,15 @@ impl Pacemaker {
 
     pub fn set_sync_duration(&mut self, duration: Duration) {
         let ratio = (SYNCS_PER_TIMEOUT * duration).div_duration_f64(self.base_timeout);
-        self.min_slowdown = (ratio.ceil() as u32).clamp(1, MAX_SLOWDOWN);
+        self.disk_slowdown = (ratio.ceil() as u32).clamp(1, MAX_SLOWDOWN);
+    }
+
+    /// A new leader first verifies every operator's backlog. If its term ended meanwhile, the next
+    /// leader would start again with a larger one, and no block would become final.
+    pub fn set_backlog(&mut self, own_operation_count: usize) {
+        let ready_count = self.schedule.count_operators() - self.heartbeats.list_unready().count();
+        let slowdown = (own_operation_count * ready_count).div_ceil(BACKLOG_PER_SLOWDOWN);
+        self.backlog_slowdown = slowdown.clamp(1, MAX_BACKLOG_SLOWDOWN) as u32;
     }
 
     /// Whether the leader of `term` is offline or lagging, and not yet excluded.

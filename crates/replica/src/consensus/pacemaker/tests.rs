@@ -248,6 +248,17 @@ fn a_slow_disk_lengthens_the_deadlines_before_any_term_fails() {
 }
 
 #[test]
+fn a_backlog_lengthens_the_deadlines_up_to_a_limit() {
+    let mut fixture = Fixture::new();
+    fixture.enter_term(1);
+    for (own_operation_count, slowdown) in [(585, 1), (586, 2), (100_000, 4), (0, 1)] {
+        fixture.pacemaker.set_backlog(own_operation_count);
+        let is_late = |delay| fixture.check_after(delay).unproposed_range.is_some();
+        assert!(!is_late(TIMEOUT * slowdown - TIMEOUT / 10) && is_late(TIMEOUT * slowdown));
+    }
+}
+
+#[test]
 fn a_leader_that_pads_its_own_blocks_is_excused_only_briefly() {
     let mut fixture = Fixture::new();
     fixture.certify_blocks(1, TIMEOUT / 10, 1);
