@@ -93,7 +93,7 @@ The delay is now 200 ms, and the streams close after 2 s. In [the next runs](tim
 - A signature has no expiry. It is a promise to checkpoint, so it fails only if its signer stays down until forced progress.
 - Released wallets do not verify custody, and neither does a state proof carry it. They rely on the node, as before.
 - Anyone can subscribe to an operator's statements, which costs it one more sync for each block. It leaves its log free for commits at least half of the time.
-- The replica's deterministic simulation has no watcher and no streams, so it does not cover custody.
+- The replica's fault simulation has no watcher. Only [the one across regions](receipt-tail.md) covers custody.
 
 ## Tests
 

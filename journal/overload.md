@@ -100,4 +100,37 @@ Each row is one run of the second setting, with a release build, on a machine wh
 The queue alone gained nothing here that one run can show, although it cut the small requests' share of the samples to 5%. The last row without the purge delay is what was kept; it was measured only with 40 operators, where no transfer timed out.
 
 **This does not meet the goal of keeping 80% of the capacity.** Most transfers still time out in the small setting, and its recovery took longer. After a refusal, a busy sender's later operations wait behind a nonce gap. Each node keeps up to 32,768 of those,
-clients send them to other nodes after 1.5 s, and each owner sends them again to every new leader. The mempools held 80,000 to 120,000 operations while 3,000 a second executed. The next step is to forward no operation whose gap is older than a term.
+clients send them to other nodes after 1.5 s, and each owner sends them again to every new leader. The mempools held 80,000 to 120,000 operations while 3,000 a second executed. The next step seemed to be to forward no operation whose gap is older than a term.
+
+## The first second of an overload
+
+That guess was wrong: with the changes below in place, neither that rule nor rarer checks of old operations gained anything that one run could show (7,246 a second with both, 8,523 without).
+The harm was done in the first seconds, and then sustained itself. The setting above no longer offered five times the capacity on the machine at hand, where it acknowledged 15,000 a second.
+So these runs put 4 operators and a watcher on 2 cores, which executed 7,100 to 7,700 a second when offered 8,000 and 10,000, and offered 42,000 for 15 s. The operators' logs and profiles showed four causes.
+
+1. **Terms failed in a row.** Once operations were 394 ms old, each new leader had 225 ms to verify every operator's backlog and propose it. Five terms failed within 1.1 s, each discarded its blocks, and the
+   next leader began with more. The medians that excuse a busy leader need 33 blocks to move. Now the timeouts grow at once with the node's own backlog, times the number of operators: by their base for each 4,096, up to four times.
+   A smaller step would lengthen a dead leader's term at 3,000 transfers a second. A slow leader can cause a backlog, so at high rates it keeps its term for up to 1.8 s. The rule changes no vote, only when a node objects.
+2. **Congestion showed too late.** It needed two late commits, or a second with none, and the first blocks of an overload are the slowest. The mempools reached 55,000 to 72,000 operations, which was 8 s of work.
+   The limit now also falls once the backlog has exceeded it for 500 ms. That replaces the rule for a stalled chain, and still admits a shorter burst whole.
+3. **Operations behind a refusal were verified, and then refused.** So was the part of a request that exceeded the room. Both checks now come first.
+4. **The generator multiplied its requests.** Once a refusal took over 150 ms, it filled each sender's nonce gap with a request of its own, which made refusals slower. HTTP was a third of the nodes' samples. Fillers now share
+   requests, as its other transfers do. This one changes the measurement and not the product, so the table has a row without it.
+
+Each row is one run of one release build with switches, on pinned cores of a machine with a load of 170 to 370. The processor time is that of all nodes, and moves by about 15% with the neighbours' work.
+
+| Changes | Executed a second | µs for each | Timeouts | Failed terms | Receipts: p50; p99 in s | Refusals: p50; p99 in s |
+|---|---|---|---|---|---|---|
+| All, offered 10,000 | 7,695 | 259 | 0 | 1 | 0.7; 1.6 | 0.02; 0.2 |
+| None | 4,800 | 429 | 350,844 | 11 | 6.3; 9.8 | 0.7; 7.4 |
+| All | 7,528 | 265 | 79 | 5 | 1.3; 2.7 | 0.03; 0.6 |
+| All, again | 8,055 | 249 | 197 | 6 | 1.2; 3.3 | 0.04; 0.7 |
+| All but 1 | 4,111 | 485 | 20,539 | 15 | 4.1; 9.6 | 0.2; 1.5 |
+| All but 2 | 5,024 | 397 | 371,534 | 4 | 7.0; 10.0 | 0.5; 9.3 |
+| All but 3 | 5,219 | 381 | 10,113 | 4 | 2.3; 9.7 | 0.2; 4.0 |
+| All but 4 | 7,623 | 262 | 34,789 | 1 | 2.0; 9.8 | 0.06; 5.9 |
+
+About 630,000 transfers were offered in each overload. No change is enough without the others, but for the generator's.
+
+I also tried a fixed limit of 1,024 to 8,192 operations for a node that has seen no load, which grew with its throughput. At 2,048 it did as well as the timer. It was dropped, because an idle node would refuse half of one full
+request, and 40 nodes with a limit that admits one would together hold 10 s of work.
