@@ -31,7 +31,39 @@ The engine already gave concurrent payments consecutive nonces, but its rate had
 
 **Byte ranges in place of lock files.** Creating and removing one file for each payment was about 7% of the gateway's CPU samples on ext4. It stays, for [the same reason as before](wallet-engine.md#options).
 
+## Measurements
+
+All ran on a machine with 32 cores that other work shared. "Regions" are 13 operators of a release build, with round trips of 80, 140 and 200 ms, and the gateway beside an operator. Each row is one run at 2,000 payouts a second for 10 to 15 s.
+
+| Network | Gateway | Other load | Plain p50 / p99, ms | Payout p50 / p99, ms |
+|---|---|---|---|---|
+| Loopback, 4 operators | Release, before the read queue | Load average 40 | 35 / 56 | 60 / 97 |
+| Loopback, 4 operators | The same, under `perf` | 138 | 67 / 348 | 787 / 2,995 |
+| Regions | The same, four runs | 35 to 150, three beside two builds of its own scheduling group | 389 to 514 / 745 to 1,278 | 4,055 to 12,585 / 6,162 to 17,929 |
+| Regions | Debug, before the read queue | No idle core | 289 / 482 | 502 / 1,267 |
+| Regions | Debug | No idle core | 312 / 571 | 534 / 1,246 |
+| Regions | Debug, with timers | The builds had paused | 228 / 379 | 243 / 445 |
+
+In the last run, the steps of a payout took these times. So with free cores the gateway adds about 15 ms to a receipt, and nothing sequential was left to remove.
+
+| Step | p50 / p99, ms |
+|---|---|
+| The reads of both stores, and the nearest node's word on the key | 0 / 5 |
+| The gateway's synced insert | 0 / 7 |
+| The engine's synced record | 0 / 3 |
+| The submission, until its verified receipt | 220 to 293 / 364 to 392 |
+| Both stores' writes of the outcome | 4 / 25 |
+
+A payout costs the release gateway 650 to 1,100 µs of CPU, so the target needs about two free cores. The profile is flat: 8% creates lock files, 8% commits to SQLite, 6% signs, 6% moves futures, and most of the rest is HTTP.
+The first 330 payouts of an idle gateway take up to 360 ms longer, because they read proofs until a first one is in flight.
+
+Each read of a store was a blocking task that waited for the one connection, so a gateway that was short of CPU had 579 threads. Reads now share a queue, like writes. That changed no latency that could be measured here.
+
+The five faults at 2,000 payouts a second, with a debug build and no idle core, paid each of 72,000 identifiers once and delivered all 1,800 incoming payments. Recovery was slow: the last answer came 70 s after the load.
+A payout that the ledger refuses behind other nonces is found only by the mempool's check after 1 s, and a second copy causes many of those in turn. That cause is argued from the code.
+
 ## Wrong guesses
 
-- A nonce that the nodes refused as used was first not counted as a gap. The simulation's false refusals then left a nonce that nothing filled, and at a fault rate of 20% the test did not end in 8 minutes. Now every unused reservation is a gap until a read of the account shows otherwise. The test runs at up to 5%, and 20% was not tried again.
+- Seconds of latency across regions looked like a limit on one sender's nonces. The mempools held only 400 to 2,000 operations and refused none, and the same setup met the target once cores were free.
+- A nonce that the nodes refused as used was first not counted as a gap. The simulation's false refusals then left a nonce that nothing filled, and at a fault rate of 20% the test did not end in 8 minutes. Now every unused reservation is a gap until a read of the account shows otherwise. The test was lowered to 5% at the same time, which hid whether that was the cause. It runs at 20% again, where 35 seeds each ended within 3.1 s of simulated time, and it now fails after 60 s.
 - The queue for the nonce lock was not enough. The waiting process got its turn with the nonce that it had read before the wait, lost it, and queued again: 9.9 s in the simulation. It now reads the account after any wait for the lock.

@@ -38,6 +38,8 @@ Sizes are in kB, for the same features. The later rows include the earlier chang
 | One instance of the engine, no logs, and a standard library whose panics are traps | 3,001 | 947 |
 | That, with `wasm-opt -Oz` without inlining, and functions sorted by name (not kept) | 2,830 | 932 |
 | One JSON reader, with SIMD and no MIR inlining (only the reader was kept) | 2,814 | 921 |
+| The module with the later features | 2,953 | 944 |
+| No Unicode tables, TOML parsed in JavaScript, and one copy of the polling code | 2,317 | 764 |
 
 The changes of one row were not measured apart. `exit_link` had instantiated the whole engine a second time, for its `MemoryStore`. Building the standard
 library also removed the second Rust toolchain, which had been needed for its wasm32 library.
@@ -45,5 +47,18 @@ library also removed the second Rust toolchain, which had been needed for its wa
 The wrong guess was that flags would reach 800 kB. The module has 2.5 MB of code, spread over hundreds of async state machines and JSON readers, and no function has more
 than 30 kB. So the first screens are plain JavaScript that needs no module, and a user types a password while it downloads. Only a link's screen has to wait for it.
 
-These were not tried, and their gains are estimates: `url` without Unicode host names (65 kB, for the whole workspace), no Unicode normalization tables (40 kB), parsing TOML in
-JavaScript (35 kB), and a second module that only reads, for links.
+The last row came from grouping the functions by crate, which showed that the flags had been the wrong place to look. Its changes were built together, so these are the compressed sizes of their parts of the module, which overstate each gain:
+
+| Change | kB |
+|---|---|
+| `url` without the tables for Unicode host names, and the host's `String.normalize` in place of a second set of tables | 89 |
+| `Poll` erases the type of its answers. It had been compiled once for each request, at up to 16 kB. | About 60 |
+| `smol-toml` parses the network file | About 50 |
+
+62 kB of what is left are the tables of two elliptic curve libraries, which no feature removes. The page also preloads the module, so that the link is not idle while the script is fetched and evaluated.
+With both, the module is ready after 4.6 to 4.7 s, where it took 5.8 to 6.1 s. Connecting takes two more round trips, for the base tip and the watchers' leases.
+
+## As a new user sees it
+
+A model that did not write the wallet read its screenshots. "Add money" asked for an amount above the address that must be paid first, so it now has two numbered steps. A withdrawal to the wallet's own
+base address left no trace on the home screen, which now shows those coins. An empty wallet did not say how to get money, and "Cancel the link" looked like "Copy".
