@@ -203,7 +203,7 @@ export const english = {
 
   depositReceiveStep: "1. Receive it on the main network",
   depositMoveStep: "2. Move it into your balance",
-  hasBaseCoins: (amount: string) => `You also have ${amount} on the main network`,
+  hasBaseCoins: (amount: string) => `You also have ${amount} on the main network (not verified)`,
   baseCoins: "On the main network",
   unconfirmedCoins: "Still arriving",
   baseCoinsTrust: "As the main network's server reports it, with no proof.",

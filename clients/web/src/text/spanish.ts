@@ -200,7 +200,7 @@ export const spanish: Catalog = {
 
   depositReceiveStep: "1. Recíbelo en la red principal",
   depositMoveStep: "2. Pásalo a tu saldo",
-  hasBaseCoins: (amount) => `También tienes ${amount} en la red principal`,
+  hasBaseCoins: (amount) => `También tienes ${amount} en la red principal (sin verificar)`,
   baseCoins: "En la red principal",
   unconfirmedCoins: "En camino",
   baseCoinsTrust: "Según el servidor de la red principal, sin prueba.",
