@@ -79,7 +79,8 @@ pub struct ClaimStatus {
     pub claimant: Address,
     pub vault_index: VaultIndex,
     pub height: BaseHeight,
-    /// The first base height at which `Repay` is valid.
+    /// The first base height at which `Repay` can be valid. Each block by which the last Padding
+    /// follows the Claim delays it by one.
     pub repay_height: BaseHeight,
     pub is_true: bool,
 }

@@ -16,6 +16,7 @@ pub use deposit::{
     MAX_DEPOSIT_VAULTS, SignedPermit, build_permit_output, check_last_vault, round_up_last_vault,
 };
 pub use graph::{
-    REJECT_ANCHOR_VOUT, Reject, Release, compute_claim_txid, sign_branch, sign_claim, sign_repay,
+    CANCELLATION_ANCHOR_VOUT, REJECT_ANCHOR_VOUT, Reject, Release, compute_claim_txid, sign_branch,
+    sign_claim, sign_claim_cancellation, sign_paddings, sign_repay,
 };
 pub use signer_set::{SignerSet, SignerSetError};

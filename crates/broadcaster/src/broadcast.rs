@@ -24,6 +24,9 @@ pub struct Broadcast {
     pub class: Class,
     /// The most that it may cost, with its share of a fee child.
     pub fee_cap: Option<Amount>,
+    /// The fees of a dispute class are divided in proportion to it. Among equal deadlines, the
+    /// highest goes first. It is not stored, so after a restart it is 1 until the next submission.
+    pub weight: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +38,7 @@ pub enum Outcome {
 
 impl Broadcast {
     pub fn new(class: Class, transaction: Transaction) -> Self {
-        Self { transaction, anchor: None, deadline: None, class, fee_cap: None }
+        Self { transaction, anchor: None, deadline: None, class, fee_cap: None, weight: 1 }
     }
 
     #[must_use]
@@ -56,6 +59,11 @@ impl Broadcast {
     #[must_use]
     pub fn with_deadline(self, deadline: BaseHeight) -> Self {
         Self { deadline: Some(deadline), ..self }
+    }
+
+    #[must_use]
+    pub fn with_weight(self, weight: u8) -> Self {
+        Self { weight, ..self }
     }
 
     /// Returns the fee child's unsigned input, the output that it spends, and the key to sign with.

@@ -238,7 +238,14 @@ impl<S: Selector> Challenger<S> {
     }
 
     fn build_move(&self, kind: MoveKind, transaction: Transaction, deadline: BaseHeight) -> Move {
-        Move { kind, transaction, anchor_vout: SOLE_ANCHOR_VOUT, anchor_key: self.key, deadline }
+        Move {
+            kind,
+            transaction,
+            anchor_vout: SOLE_ANCHOR_VOUT,
+            anchor_key: self.key,
+            deadline,
+            weight: 1,
+        }
     }
 
     fn is_new(&self, kind: MoveKind) -> bool {

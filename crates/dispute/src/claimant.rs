@@ -87,6 +87,7 @@ impl<A: Asserter> Claimant<A> {
             anchor_vout: assert::ANCHOR_VOUT,
             anchor_key: self.key,
             deadline: self.compute_assert_deadline(transcript),
+            weight: 1,
         }))
     }
 
@@ -99,6 +100,7 @@ impl<A: Asserter> Claimant<A> {
             anchor_vout: SOLE_ANCHOR_VOUT,
             anchor_key: self.key,
             deadline: self.compute_dismiss_deadline(transcript),
+            weight: 1,
         })
     }
 

@@ -24,6 +24,7 @@ mod rejecter;
 pub mod setup;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod timelock;
 mod transcript;
 
 pub use chain::{ChainError, FinalizedChain, Inclusion};
@@ -34,4 +35,5 @@ pub use labels::AssertLabels;
 pub use moves::{Move, MoveKind};
 pub use phase::ChannelPhase;
 pub use rejecter::{FalseClaim, RejectPlan, Rejecter, verify_reject_signature};
+pub use timelock::{ClaimChain, RepayTimelocks, Urgency};
 pub use transcript::{Outcome, Round, Transcript};

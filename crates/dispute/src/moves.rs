@@ -26,8 +26,11 @@ pub struct Move {
     pub transaction: Transaction,
     pub anchor_vout: u32,
     pub anchor_key: BaseKey,
-    /// The last height at which a confirmation is still safe.
+    /// The last height at which a confirmation is still safe. It is `u32::MAX` for the Reject of a
+    /// Claim whose timeout has not started.
     pub deadline: BaseHeight,
+    /// Its share of the fees: the [chain length](crate::Urgency) of a Reject, and otherwise 1.
+    pub weight: u8,
 }
 
 /// Returns the last height before a relative timelock of `timeout_blocks` lets the other party

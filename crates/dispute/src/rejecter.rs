@@ -1,8 +1,10 @@
-//! After Forfeit: one Reject for each false claim, earliest deadline first.
+//! After Forfeit: one Reject for each false claim, earliest deadline first, and then
+//! longest chain first.
 //!
 //! A Reject costs one block slot, an eighth of a fee child, and its share of the reject tree node
 //! above it, which serves 1,024 neighbouring vault indexes.
 
+use std::cmp::Reverse;
 use std::collections::HashSet;
 
 use bitcoin::Transaction;
@@ -14,8 +16,7 @@ use tovana_protocol::graph::{
 };
 use tovana_protocol::{BaseHeight, Signature, VaultIndex};
 
-use crate::moves::compute_deadline;
-use crate::{ChainError, FinalizedChain, Move, MoveKind};
+use crate::{ChainError, FinalizedChain, Move, MoveKind, Urgency};
 
 /// A finalized Claim that settlement judged false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub struct FalseClaim {
     pub txid: Txid,
     pub vault_index: VaultIndex,
     pub height: BaseHeight,
+    /// A [`ClaimantGuard`](crate::guarding::ClaimantGuard) replaces it with what the chain shows.
+    pub urgency: Urgency,
     /// The claimant's Reject signature for this channel and vault.
     pub reject_signature: Option<Signature>,
 }
@@ -30,6 +33,11 @@ pub struct FalseClaim {
 impl FalseClaim {
     pub fn get_connector(&self) -> OutPoint {
         OutPoint { txid: self.txid, vout: CLAIM_CONNECTOR_VOUT }
+    }
+
+    /// Returns the last height at which a Reject is still safe.
+    pub fn get_deadline(&self) -> BaseHeight {
+        BaseHeight(self.urgency.repay_height.map_or(u32::MAX, |height| height.0.saturating_sub(1)))
     }
 }
 
@@ -46,17 +54,11 @@ pub struct Rejecter {
     claim_tree: ClaimTree,
     reject_tree: FanOutTree,
     key: BaseKey,
-    claim_timeout: u32,
 }
 
 impl Rejecter {
-    pub fn new(
-        claim_tree: ClaimTree,
-        reject_tree: FanOutTree,
-        key: BaseKey,
-        claim_timeout: u32,
-    ) -> Self {
-        Self { claim_tree, reject_tree, key, claim_timeout }
+    pub fn new(claim_tree: ClaimTree, reject_tree: FanOutTree, key: BaseKey) -> Self {
+        Self { claim_tree, reject_tree, key }
     }
 
     pub fn get_tree(&self) -> &FanOutTree {
@@ -74,7 +76,9 @@ impl Rejecter {
         chain: &impl FinalizedChain,
         mut claims: Vec<FalseClaim>,
     ) -> Result<RejectPlan, ChainError> {
-        claims.sort_by_key(|claim| (claim.height, claim.vault_index));
+        claims.sort_by_key(|claim| {
+            (claim.get_deadline(), Reverse(claim.urgency.chain_length), claim.vault_index)
+        });
         let mut plan = RejectPlan::default();
         let mut planned_groups = HashSet::new();
         let mut planned_outpoints = HashSet::new();
@@ -86,17 +90,16 @@ impl Rejecter {
                 plan.unsigned_claims.push(claim);
                 continue;
             };
-            let deadline = compute_deadline(claim.height, self.claim_timeout);
             if planned_groups.insert(claim.vault_index.0 / FAN_OUT_ARITY) {
                 for node in self.sign_branch(claim.vault_index) {
                     let outpoint = node.input[0].previous_output.to_protocol();
                     if planned_outpoints.insert(outpoint) && chain.find_spender(outpoint)?.is_none()
                     {
-                        plan.moves.push(self.build_move(MoveKind::RejectTreeNode, node, deadline));
+                        plan.moves.push(self.build_move(MoveKind::RejectTreeNode, node, &claim));
                     }
                 }
             }
-            plan.moves.push(self.build_move(MoveKind::Reject(claim.vault_index), reject, deadline));
+            plan.moves.push(self.build_move(MoveKind::Reject(claim.vault_index), reject, &claim));
         }
         Ok(plan)
     }
@@ -111,10 +114,11 @@ impl Rejecter {
         sign_branch(&self.reject_tree, index, &self.key).into_iter().flatten()
     }
 
-    fn build_move(&self, kind: MoveKind, transaction: Transaction, deadline: BaseHeight) -> Move {
+    fn build_move(&self, kind: MoveKind, transaction: Transaction, claim: &FalseClaim) -> Move {
         let is_node = kind == MoveKind::RejectTreeNode;
         let anchor_vout = if is_node { FAN_OUT_ANCHOR_VOUT } else { REJECT_ANCHOR_VOUT };
-        Move { kind, transaction, anchor_vout, anchor_key: self.key, deadline }
+        let (deadline, weight) = (claim.get_deadline(), claim.urgency.chain_length);
+        Move { kind, transaction, anchor_vout, anchor_key: self.key, deadline, weight }
     }
 }
 

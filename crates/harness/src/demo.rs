@@ -161,7 +161,7 @@ impl Demo<'_> {
         let members = self.run.devnet.config.list_members();
         let claim =
             wait_for_claims(self.run, "an operator claims", &members, 1, |_| true).await?[0];
-        let timeout = self.run.get_parameters().claim_timeout;
+        let timeout = self.run.get_genesis().get_claim_terms().timeout;
         print_step!(
             self,
             "  Claim at base height {}. Anyone may challenge it for {timeout} blocks.",
@@ -198,8 +198,9 @@ impl Demo<'_> {
         let ClaimOutcome::Defeated { height, .. } = claim.outcome else {
             bail!("the false claim was repaid")
         };
+        let repay_height = claim.find_repay_height(run.get_genesis());
         let margin =
-            claim.height.add_blocks(run.get_parameters().claim_timeout).count_blocks_since(height);
+            repay_height.context("the false claim is incomplete")?.count_blocks_since(height);
         wait_until_slashed(run, CHEATER).await?;
         print_step!(
             self,

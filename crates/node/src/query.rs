@@ -13,6 +13,7 @@ use tovana_ledger::{
     MemberStatus, Queries, StandingWatcher, VaultStatus, WithdrawalId, WithdrawalState,
 };
 use tovana_protocol::base::Txid;
+use tovana_protocol::graph::ClaimTerms;
 use tovana_protocol::{Address, EraStart, Vault, VaultIndex};
 use tovana_replica::{LedgerSource, build_ledger_router, catch_cold_errors};
 use tovana_state::Tree;
@@ -183,7 +184,8 @@ async fn get_totals(State(source): State<LedgerSource>) -> ApiResult<api::Totals
 }
 
 fn list_claims(ledger: &Tree) -> Vec<api::ClaimStatus> {
-    let claim_timeout = ledger.get_config().parameters.claim_timeout;
+    let config = ledger.get_config();
+    let claim_timeout = ClaimTerms::new(config.rules.get_era(), &config.parameters).timeout;
     let claims = ledger.list_open_claims().map(|claim| api::ClaimStatus {
         txid: claim.txid,
         claimant: claim.claimant,

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::base::{BlockHash, OutputKey};
+use crate::graph::ClaimTerms;
 use crate::{
     Address, Amount, Committee, Digest, Domain, Era, EraParameters, FormatVersion, MAX_OPERATORS,
     MAX_VAULT_SIGNERS, Member, NetworkId, ParameterError, Parameters, Role, Upgrade,
@@ -85,6 +86,11 @@ impl Allocation {
 impl Genesis {
     pub fn get_era(&self) -> Era {
         Era::from_parameters(self.era_2.as_ref())
+    }
+
+    /// Returns the terms of the current era's vaults.
+    pub fn get_claim_terms(&self) -> ClaimTerms {
+        ClaimTerms::new(self.get_era(), &self.parameters)
     }
 
     /// Returns zero in era 1.

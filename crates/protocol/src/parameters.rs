@@ -38,6 +38,7 @@ pub struct Parameters {
     pub select_timeout: u32,
     pub game_timeout: u32,
     pub reject_window: u32,
+    /// The blocks from a Claim to its Repay in eras 1 and 2. Later eras derive a shorter timeout.
     pub claim_timeout: u32,
     /// The committee changes only at multiples of this.
     pub epoch_length: u32,
@@ -151,6 +152,17 @@ impl Parameters {
     pub fn get_seal_margin(&self) -> u32 {
         (self.challenge_window.saturating_add(self.select_timeout.saturating_mul(2)))
             .min(self.get_settlement_delay())
+    }
+
+    /// The blocks from the last Padding of a Claim to its Repay, which are 4,320 by default.
+    ///
+    /// A watcher's first Reject can follow a dispute and one more absence. The chains that fit in
+    /// that time take about as long to reject, and the added third is the margin for outbidding.
+    /// It exceeds `availability_window`, so no Repay is valid before its era's rules are active.
+    pub fn get_padded_claim_timeout(&self) -> u32 {
+        let delay_blocks = self.count_dispute_blocks() + u64::from(self.challenge_window);
+        let timeout = u32::try_from((4 * delay_blocks).div_ceil(3)).unwrap_or(u32::MAX);
+        timeout.max(self.availability_window.saturating_add(1))
     }
 
     /// The age in blocks from which an operator may seal a height, so that funds do not freeze if

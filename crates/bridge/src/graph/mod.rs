@@ -8,7 +8,10 @@ mod release;
 mod repay;
 mod tree;
 
-pub use claim::{compute_claim_txid, sign_claim};
+pub use claim::{
+    CANCELLATION_ANCHOR_VOUT, compute_claim_txid, sign_claim, sign_claim_cancellation,
+    sign_paddings,
+};
 pub use reject::{REJECT_ANCHOR_VOUT, Reject};
 pub use release::Release;
 pub(crate) use repay::Repay;

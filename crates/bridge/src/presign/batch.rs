@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_keys::key_path::verify_signature;
 use tovana_protocol::base::Transaction;
+use tovana_protocol::graph::ClaimTerms;
 use tovana_protocol::{
     BaseHeight, BatchStatement, DepositPurpose, Digest, Domain, FormatVersion, Member, Signature,
     Vault, VaultCertificate, VaultIndex, merkle,
@@ -91,14 +92,11 @@ impl Batch {
         signers: Arc<SignerSet>,
     ) -> Result<Self, Refusal> {
         let vaults = collect_vaults(build_deposits(config, &proposal, &signers)?);
-        let claim_timeout = match proposal.has_sweep() {
-            true => config.parameters.clone().extend_for_era_2().claim_timeout,
-            false => config.parameters.claim_timeout,
-        };
+        let terms = ClaimTerms::new(config.era, &config.parameters);
         let messages = vaults
             .iter()
             .flat_map(|vault| proposal.signers.iter().map(move |claimant| (vault, claimant)))
-            .map(|(vault, claimant)| Repay::new(vault, claimant, claim_timeout))
+            .map(|(vault, claimant)| Repay::new(vault, claimant, terms))
             .map(|repay| Some(repay?.compute_vault_sighash()))
             .collect::<Option<_>>()
             .ok_or_else(|| Refusal::from_reason("a vault index is out of range"))?;
@@ -168,7 +166,7 @@ fn collect_vaults(deposits: Vec<(Transaction, Vec<Vault>)>) -> Vec<Vault> {
 }
 
 fn build_deposits(
-    Config { network_id, parameters }: &Config,
+    Config { network_id, parameters, .. }: &Config,
     proposal: &Proposal,
     signers: &SignerSet,
 ) -> Result<Vec<(Transaction, Vec<Vault>)>, Refusal> {

@@ -36,7 +36,7 @@ pub use reservation::{COORDINATOR_BURST, COORDINATOR_INDEXES_PER_BLOCK, Reservat
 pub use roster::Roster;
 pub use signer::{Environment, Record, Signer};
 
-use tovana_protocol::{NetworkId, Parameters};
+use tovana_protocol::{Era, Genesis, NetworkId, Parameters};
 
 pub use crate::musig::{NonceBytes, PartialBytes};
 
@@ -45,4 +45,19 @@ pub use crate::musig::{NonceBytes, PartialBytes};
 pub struct Config {
     pub network_id: NetworkId,
     pub parameters: Parameters,
+    /// The era of the vaults, which decides the form of their Repays.
+    pub era: Era,
+}
+
+impl Config {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let (network_id, era) = (genesis.compute_network_id(), genesis.get_era());
+        Self { network_id, parameters: genesis.parameters.clone(), era }
+    }
+
+    /// Returns the configuration that follows an upgrade to `era`.
+    #[must_use]
+    pub fn to_upgraded(&self, era: Era) -> Self {
+        Self { parameters: self.parameters.clone().extend_for_era_2(), era, ..*self }
+    }
 }

@@ -7,7 +7,7 @@ use secp256k1::Keypair;
 use tovana_keys::Keys;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Address, BaseHeight, Member, Role, Signature};
+use tovana_protocol::{Address, BaseHeight, Era, Member, Role, Signature};
 
 use super::batch::Batch;
 use super::graph::{compute_attested_digest, find_channel, is_well_formed};
@@ -26,6 +26,10 @@ pub trait Environment {
     /// Returns the base height up to which `watcher` may have allocated indexes.
     fn get_allocation_height(&self, _watcher: &Address) -> BaseHeight {
         self.get_base_height()
+    }
+    /// Returns the era that an upgrade starts, if the batch is for its sweeps.
+    fn get_next_era(&self) -> Option<Era> {
+        None
     }
     /// Must return `true` if the answer is unknown.
     fn is_spent(&self, outpoint: &OutPoint) -> bool;
@@ -131,7 +135,8 @@ impl Signer {
         let is_registered = environment.get_member(&own.address).is_none_or(|known| known == *own);
         require(is_registered, "the recipient's role or claim root is wrong")?;
         let claim_tree = own.get_claim_tree();
-        let batch = Batch::new(&self.config, proposal, signers)?;
+        let upgraded = environment.get_next_era().map(|era| self.config.to_upgraded(era));
+        let batch = Batch::new(upgraded.as_ref().unwrap_or(&self.config), proposal, signers)?;
         self.check_claimants(&batch, |_, claimant| {
             environment.list_required_channels(claimant).map(drop).ok_or(Objection::NoChannel)
         })?;

@@ -79,7 +79,11 @@ impl Cluster {
     /// Of `n` nodes, node `i` has claim root `root_txid:i`, and the channel of watcher `w`
     /// against it has reject root `root_txid:(w + 1) * n + i`.
     pub fn with_roots(operator_count: usize, watcher_count: usize, root_txid: Txid) -> Self {
-        let config = Config { network_id: NetworkId([9; 32]), parameters: Parameters::default() };
+        let config = Config {
+            network_id: NetworkId([9; 32]),
+            parameters: Parameters::default(),
+            era: tovana_protocol::Era::NEWEST,
+        };
         let node_count = operator_count + watcher_count;
         let get_root = |vout: usize| OutPoint { txid: root_txid, vout: vout as u32 };
         let build_node = |index| {

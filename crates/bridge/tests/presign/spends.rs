@@ -3,15 +3,17 @@
 use bitcoin::{Amount, OutPoint, Transaction, TxOut};
 use tovana_base::{Ledger, build_genesis_block};
 use tovana_bridge::presign::BatchGraph;
-use tovana_bridge::{Reject, sign_branch, sign_claim, sign_repay};
+use tovana_bridge::{Reject, sign_branch, sign_claim, sign_paddings, sign_repay};
 use tovana_keys::{BaseKey, ToBitcoin, ToProtocol};
-use tovana_protocol::Vault;
-use tovana_protocol::graph::FanOutTree;
+use tovana_protocol::graph::{ClaimTerms, FanOutTree};
+use tovana_protocol::{Era, Parameters, Vault};
 
 use crate::cluster::{Cluster, build_terms, derive_base_key, derive_keys};
 
 const MEMBER_COUNT: usize = 5;
 const CLAIM_TIMEOUT: u32 = 12;
+/// One for each form of Repay.
+const ERAS: [Era; 2] = [Era::Two, Era::Three];
 
 /// A confirmed deposit of two vaults. Block 0 holds the roots of the reject trees, as if every
 /// claimant had lost its game.
@@ -23,7 +25,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new() -> Self {
+    fn new(era: Era) -> Self {
         let build_output = |key: BaseKey, amount| TxOut {
             value: Amount::from_sat(amount),
             script_pubkey: key.build_script(),
@@ -37,7 +39,15 @@ impl Fixture {
         let txid = block.txdata[0].compute_txid();
 
         let mut cluster = Cluster::with_roots(MEMBER_COUNT - 1, 1, txid.to_protocol());
-        cluster.config.parameters.claim_timeout = CLAIM_TIMEOUT;
+        cluster.config.era = era;
+        // Both forms of Repay get the same short timeout.
+        cluster.config.parameters = Parameters {
+            claim_timeout: CLAIM_TIMEOUT,
+            challenge_window: 0,
+            game_timeout: CLAIM_TIMEOUT * 3 / 4,
+            availability_window: 0,
+            ..Parameters::default()
+        };
         cluster.config.parameters.max_vault_amount.0 = 1_000;
         (0..MEMBER_COUNT).for_each(|index| cluster.restart_signer(index));
         let mut terms = build_terms(0, 1_500);
@@ -69,11 +79,21 @@ impl Fixture {
         }
     }
 
-    fn confirm_claim(&mut self, claimant: usize, vault: usize) {
+    /// Returns the Paddings that the era requires.
+    fn confirm_bare_claim(&mut self, claimant: usize, vault: usize) -> Vec<Transaction> {
         let node = &self.cluster.nodes[claimant];
         let (tree, key) = (node.member.get_claim_tree(), node.keys.claim);
         self.confirm_branch(&tree, vault, &key);
-        assert!(self.try_confirm(sign_claim(&tree, self.vaults[vault].index, &key).unwrap()));
+        let claim = sign_claim(&tree, self.vaults[vault].index, &key).unwrap();
+        let paddings = sign_paddings(claim.compute_txid().to_protocol(), &key);
+        assert!(self.try_confirm(claim));
+        paddings.filter(|_| self.cluster.config.era >= Era::Three).collect()
+    }
+
+    fn confirm_claim(&mut self, claimant: usize, vault: usize) {
+        for padding in self.confirm_bare_claim(claimant, vault) {
+            assert!(self.try_confirm(padding));
+        }
     }
 
     /// Uses the MuSig2 signature that was made for `signed_for`.
@@ -87,7 +107,8 @@ impl Fixture {
         let (node, vault) = (&self.cluster.nodes[claimant], &self.vaults[vault]);
         let signature =
             self.graph.get_repay_signature(&self.cluster.get_address(signed_for), vault.index);
-        sign_repay(vault, &node.member, timeout, &signature.unwrap(), &node.keys.claim).unwrap()
+        let terms = ClaimTerms { is_padded: self.cluster.config.era >= Era::Three, timeout };
+        sign_repay(vault, &node.member, terms, &signature.unwrap(), &node.keys.claim).unwrap()
     }
 
     fn build_reject(&self, claimant: usize, vault: usize) -> Transaction {
@@ -101,8 +122,10 @@ impl Fixture {
 
 #[test]
 fn every_claimant_is_repaid_exactly_at_claim_timeout() {
-    for claimant in 0..MEMBER_COUNT {
-        let (mut fixture, vault) = (Fixture::new(), claimant % 2);
+    for (era, claimant) in
+        ERAS.into_iter().flat_map(|era| (0..MEMBER_COUNT).map(move |it| (era, it)))
+    {
+        let (mut fixture, vault) = (Fixture::new(era), claimant % 2);
         fixture.confirm_claim(claimant, vault);
         let repay = fixture.build_repay(claimant, vault, claimant, CLAIM_TIMEOUT);
         fixture.ledger.mine_blocks(CLAIM_TIMEOUT - 2);
@@ -115,28 +138,50 @@ fn every_claimant_is_repaid_exactly_at_claim_timeout() {
 
 #[test]
 fn a_claimant_cannot_change_its_repay_or_use_anothers_signature() {
-    let mut fixture = Fixture::new();
-    fixture.confirm_claim(0, 0);
-    fixture.ledger.mine_blocks(CLAIM_TIMEOUT);
-    assert!(!fixture.try_confirm(fixture.build_repay(0, 0, 0, 1)));
-    assert!(!fixture.try_confirm(fixture.build_repay(0, 0, 1, CLAIM_TIMEOUT)));
-    assert!(!fixture.try_confirm(fixture.build_repay(0, 1, 0, CLAIM_TIMEOUT)), "no Claim");
-    assert!(fixture.try_confirm(fixture.build_repay(0, 0, 0, CLAIM_TIMEOUT)));
+    for mut fixture in ERAS.map(Fixture::new) {
+        fixture.confirm_claim(0, 0);
+        fixture.ledger.mine_blocks(CLAIM_TIMEOUT);
+        assert!(!fixture.try_confirm(fixture.build_repay(0, 0, 0, 1)));
+        assert!(!fixture.try_confirm(fixture.build_repay(0, 0, 1, CLAIM_TIMEOUT)));
+        assert!(!fixture.try_confirm(fixture.build_repay(0, 1, 0, CLAIM_TIMEOUT)), "no Claim");
+        assert!(fixture.try_confirm(fixture.build_repay(0, 0, 0, CLAIM_TIMEOUT)));
+    }
+}
+
+#[test]
+fn padded_vault_is_repaid_only_after_the_last_padding_and_its_timeout() {
+    let mut fixture = Fixture::new(Era::Three);
+    let (paddings, repay) =
+        (fixture.confirm_bare_claim(0, 0), fixture.build_repay(0, 0, 0, CLAIM_TIMEOUT));
+    fixture.cluster.config.era = Era::Two;
+    let unpadded_repay = fixture.build_repay(0, 0, 0, CLAIM_TIMEOUT);
+    assert_eq!(paddings.len(), 7);
+    for padding in paddings {
+        fixture.ledger.mine_blocks(CLAIM_TIMEOUT);
+        assert!(
+            !fixture.try_confirm(repay.clone()) && !fixture.try_confirm(unpadded_repay.clone())
+        );
+        assert!(fixture.try_confirm(padding));
+    }
+    fixture.ledger.mine_blocks(CLAIM_TIMEOUT - 2);
+    assert!(!fixture.try_confirm(repay.clone()), "Repay confirmed one block early");
+    assert!(fixture.try_confirm(repay));
 }
 
 #[test]
 fn a_reject_stops_one_claimant_and_leaves_the_vault_to_the_others() {
-    let mut fixture = Fixture::new();
-    fixture.confirm_claim(1, 1);
-    assert!(!fixture.try_confirm(fixture.build_reject(1, 1)), "the reject tree does not exist");
-    let reject_tree = fixture.cluster.nodes[1].accepted[0];
-    fixture.confirm_branch(&reject_tree, 1, &derive_base_key("challenger"));
-    assert!(fixture.try_confirm(fixture.build_reject(1, 1)));
+    for mut fixture in ERAS.map(Fixture::new) {
+        fixture.confirm_claim(1, 1);
+        assert!(!fixture.try_confirm(fixture.build_reject(1, 1)), "the reject tree does not exist");
+        let reject_tree = fixture.cluster.nodes[1].accepted[0];
+        fixture.confirm_branch(&reject_tree, 1, &derive_base_key("challenger"));
+        assert!(fixture.try_confirm(fixture.build_reject(1, 1)));
 
-    fixture.confirm_claim(2, 1);
-    fixture.ledger.mine_blocks(CLAIM_TIMEOUT);
-    assert!(!fixture.try_confirm(fixture.build_repay(1, 1, 1, CLAIM_TIMEOUT)));
-    let vault_outpoint = fixture.vaults[1].outpoint.to_bitcoin();
-    assert!(fixture.ledger.get_unspent_output(&vault_outpoint).is_some());
-    assert!(fixture.try_confirm(fixture.build_repay(2, 1, 2, CLAIM_TIMEOUT)));
+        fixture.confirm_claim(2, 1);
+        fixture.ledger.mine_blocks(CLAIM_TIMEOUT);
+        assert!(!fixture.try_confirm(fixture.build_repay(1, 1, 1, CLAIM_TIMEOUT)));
+        let vault_outpoint = fixture.vaults[1].outpoint.to_bitcoin();
+        assert!(fixture.ledger.get_unspent_output(&vault_outpoint).is_some());
+        assert!(fixture.try_confirm(fixture.build_repay(2, 1, 2, CLAIM_TIMEOUT)));
+    }
 }

@@ -132,7 +132,14 @@ mod tests {
     }
 
     fn build_terms(class: Class) -> Terms {
-        Terms { class, bidding: Bidding::ByClass, deadline: None, min_rate: 0, max_rate: u64::MAX }
+        Terms {
+            class,
+            bidding: Bidding::ByClass,
+            deadline: None,
+            weight: 1,
+            min_rate: 0,
+            max_rate: u64::MAX,
+        }
     }
 
     #[test]

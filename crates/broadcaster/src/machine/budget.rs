@@ -92,9 +92,17 @@ impl FeeMachine {
     }
 
     pub(super) fn count_pending_slots(&self, class: Class) -> u64 {
+        self.count_slots_with_forecast(class, self.queue.job_counts[class])
+    }
+
+    /// Counts the slots of each pending job as many times as its weight.
+    pub(super) fn count_weighted_slots(&self, class: Class) -> u64 {
+        self.count_slots_with_forecast(class, self.queue.total_weights[class])
+    }
+
+    fn count_slots_with_forecast(&self, class: Class, job_count: usize) -> u64 {
         let forecast = if class == Class::Reject { self.forecast_slot_count } else { 0 };
-        count_slots(self.queue.job_counts[class], self.get_parents_per_child(class))
-            .saturating_add(forecast)
+        count_slots(job_count, self.get_parents_per_child(class)).saturating_add(forecast)
     }
 }
 

@@ -11,6 +11,7 @@ mod market;
 mod offer;
 mod post_job;
 mod queue;
+mod reject_floor;
 mod replies;
 mod round;
 mod scan;
@@ -29,6 +30,7 @@ pub use self::event::{Action, ChainView, Event, Package, PackageId, PostId, Repl
 use self::market::Market;
 use self::offer::Offer;
 use self::queue::{JobId, Queue};
+use self::reject_floor::RejectFloor;
 use self::scan::Ready;
 pub(crate) use self::sharing::{MAX_PARENTS_PER_CHILD, count_slots};
 pub use self::wallet::CoinIndex;
@@ -73,6 +75,7 @@ pub struct FeeMachine {
     forecast_slot_count: u64,
     /// Below this tip, each Reject has a fee child of its own.
     reject_sharing_height: BaseHeight,
+    reject_floor: RejectFloor,
     package_count: u64,
     coin_index_height: BaseHeight,
     /// The deadline of the last move or Reject that was invalid, and the reason.
@@ -97,6 +100,7 @@ impl FeeMachine {
             reserved: BTreeMap::new(),
             forecast_slot_count: 0,
             reject_sharing_height: BaseHeight(0),
+            reject_floor: RejectFloor::default(),
             package_count: 0,
             coin_index_height: BaseHeight(0),
             invalid_move: None,

@@ -1,5 +1,6 @@
 //! The transactions that are not final yet, in order of priority.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::hashes::Hash;
@@ -25,6 +26,7 @@ pub(super) struct Terms {
     pub class: Class,
     pub bidding: Bidding,
     pub deadline: Option<BaseHeight>,
+    pub weight: u8,
     pub min_rate: u64,
     pub max_rate: u64,
 }
@@ -43,16 +45,17 @@ pub(super) struct Job {
     sequence: u64,
 }
 
-/// Class, then expedited jobs before the others, then deadline, then order of submission.
-type Priority = (Class, bool, BaseHeight, u64);
+/// Class, then expedited jobs before the others, then deadline, weight and order of submission.
+type Priority = (Class, bool, BaseHeight, Reverse<u8>, u64);
 
 impl Job {
     fn get_priority(&self) -> Priority {
-        let Terms { class, bidding, deadline, .. } = self.terms;
+        let Terms { class, bidding, deadline, weight, .. } = self.terms;
         (
             class,
             bidding != Bidding::Expedited,
             deadline.unwrap_or(BaseHeight(u32::MAX)),
+            Reverse(weight),
             self.sequence,
         )
     }
@@ -65,6 +68,7 @@ pub(super) struct Queue {
     /// Each input of each broadcast.
     spends: BTreeSet<(OutPoint, Txid)>,
     pub job_counts: ByClass<usize>,
+    pub total_weights: ByClass<usize>,
     pub fees_paid: u64,
     next_sequence: u64,
 }
@@ -109,8 +113,8 @@ impl Queue {
 
     /// Returns the jobs of `class` in order of priority.
     pub fn list_class(&self, class: Class) -> impl Iterator<Item = JobId> {
-        let range =
-            (class, false, BaseHeight(0), 0)..=(class, true, BaseHeight(u32::MAX), u64::MAX);
+        let range = (class, false, BaseHeight(0), Reverse(u8::MAX), 0)
+            ..=(class, true, BaseHeight(u32::MAX), Reverse(0), u64::MAX);
         self.order.range(range).map(|(_, id)| *id)
     }
 
@@ -140,26 +144,31 @@ impl Queue {
         }
     }
 
+    /// A repeated submission can only raise the priority and the fee cap.
     pub fn insert_broadcast(&mut self, broadcast: Broadcast) {
         let txid = broadcast.transaction.compute_txid();
-        let Broadcast { class, deadline, fee_cap, .. } = broadcast;
+        let Broadcast { class, deadline, fee_cap, weight, .. } = broadcast;
         // At worst it has a fee child to itself, and so pays for two slots.
         let max_rate = fee_cap.map_or(u64::MAX, |cap| round_down(cap.to_sat() / 2));
         if let Some(mut job) = self.detach_job(JobId::Broadcast(txid)) {
             job.terms.class = job.terms.class.min(class);
+            job.terms.deadline = job.terms.deadline.into_iter().chain(deadline).min();
+            job.terms.weight = job.terms.weight.max(weight);
             job.terms.max_rate = job.terms.max_rate.max(max_rate);
             return self.attach_job(JobId::Broadcast(txid), job);
         }
         self.spends
             .extend(broadcast.transaction.input.iter().map(|input| (input.previous_output, txid)));
-        let terms = Terms { class, bidding: Bidding::ByClass, deadline, min_rate: 0, max_rate };
+        let terms =
+            Terms { class, bidding: Bidding::ByClass, deadline, weight, min_rate: 0, max_rate };
         self.insert_job(JobId::Broadcast(txid), Subject::Broadcast(broadcast), terms);
     }
 
     pub fn insert_post(&mut self, id: JobId, post: Post) {
         let Post { class, bidding, deadline, fee_cap, min_fee, .. } = post;
         let max_rate = fee_cap.map_or(u64::MAX, Amount::to_sat);
-        let terms = Terms { class, bidding, deadline, min_rate: min_fee.to_sat(), max_rate };
+        let terms =
+            Terms { class, bidding, deadline, weight: 1, min_rate: min_fee.to_sat(), max_rate };
         self.insert_job(id, Subject::Post(Box::new(PostJob::new(post))), terms);
     }
 
@@ -189,6 +198,7 @@ impl Queue {
 
     fn attach_job(&mut self, id: JobId, job: Job) {
         self.job_counts[job.terms.class] += 1;
+        self.total_weights[job.terms.class] += usize::from(job.terms.weight);
         self.order.insert(job.get_priority(), id);
         self.jobs.insert(id, job);
     }
@@ -196,6 +206,7 @@ impl Queue {
     fn detach_job(&mut self, id: JobId) -> Option<Job> {
         let job = self.jobs.remove(&id)?;
         self.job_counts[job.terms.class] -= 1;
+        self.total_weights[job.terms.class] -= usize::from(job.terms.weight);
         self.order.remove(&job.get_priority());
         Some(job)
     }

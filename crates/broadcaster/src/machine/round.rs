@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tovana_base_client::MAX_REORG_DEPTH;
 use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_coins};
+use tovana_protocol::BaseHeight;
 
 use super::bid::step_up;
 use super::budget::Budget;
@@ -18,6 +19,9 @@ use crate::{Class, Post};
 
 /// A job is urgent this close to its deadline, and earlier behind a backlog.
 const URGENT_BLOCKS: u64 = 64;
+/// A deadline of `u32::MAX` is that of a timeout that an opponent can start at any time. The job is
+/// as urgent as one that is due in this many blocks.
+const UNSTARTED_TIMEOUT_BLOCKS: u64 = 1_024;
 /// The slots that a backlog still gains in a block in which a conflict invalidates every fee child.
 const MIN_SLOTS_PER_BLOCK: u64 = 30;
 /// Change is split below this many coins plus two for each offer, since each offer needs its own.
@@ -110,33 +114,57 @@ impl FeeMachine {
 
     fn renew_bids(&mut self) {
         let count_job_slots = |id: &JobId| if matches!(id, JobId::Broadcast(_)) { 2 } else { 1 };
-        let mut slot_counts = ByClass::<u64>::default();
+        let mut weighted_slots = ByClass::<u64>::default();
         for Ready { id, terms } in &self.ready {
-            slot_counts[terms.class] += count_job_slots(id);
+            weighted_slots[terms.class] += count_job_slots(id) * u64::from(terms.weight);
         }
         let backlogs = ByClass::from_fn(|class| self.count_pending_slots(class));
         // Every Reject is needed, so the first ones must leave enough for the last.
-        slot_counts[Class::Reject] = slot_counts[Class::Reject].max(backlogs[Class::Reject]);
+        weighted_slots[Class::Reject] =
+            weighted_slots[Class::Reject].max(self.count_weighted_slots(Class::Reject));
         let budget = self.compute_budget();
         let mut remaining_fees = ByClass::from_fn(|class| budget.compute_block_allowance(class));
+        self.raise_reject_floor();
         for Ready { id, terms } in &self.ready {
             let Some(job) = self.queue.get_job_mut(*id) else { continue };
             if job.bid.height != Some(self.tip) {
                 let urgent_blocks = URGENT_BLOCKS + backlogs[terms.class] / MIN_SLOTS_PER_BLOCK;
-                let is_urgent = (terms.deadline).is_some_and(|deadline| {
-                    u64::from(deadline.count_blocks_since(self.tip)) <= urgent_blocks
+                let is_urgent = terms.deadline.is_some_and(|deadline| match deadline {
+                    BaseHeight(u32::MAX) => UNSTARTED_TIMEOUT_BLOCKS <= urgent_blocks,
+                    _ => u64::from(deadline.count_blocks_since(self.tip)) <= urgent_blocks,
                 });
                 let ceiling = match terms.class.is_dispute() {
-                    true => budget.compute_block_allowance(terms.class) / slot_counts[terms.class],
+                    true => {
+                        let allowance = budget.compute_block_allowance(terms.class);
+                        allowance.saturating_mul(terms.weight.into())
+                            / weighted_slots[terms.class].max(1)
+                    }
                     // Equal parts could all be below the market, and then none would ever confirm.
                     false => remaining_fees[terms.class] / count_job_slots(id),
                 };
+                let mut terms = *terms;
+                if is_urgent && terms.class == Class::Reject {
+                    terms.min_rate =
+                        terms.min_rate.max(self.reject_floor.get_rate(self.tip, ceiling));
+                }
                 let heights = (self.tip, self.server_height);
-                job.bid.renew(terms, &self.market, heights, is_urgent, ceiling);
+                job.bid.renew(&terms, &self.market, heights, is_urgent, ceiling);
             }
             let fee = job.bid.rate.unwrap_or(0).saturating_mul(count_job_slots(id));
             remaining_fees[terms.class] = remaining_fees[terms.class].saturating_sub(fee);
         }
+    }
+
+    fn raise_reject_floor(&mut self) {
+        let rejects = || self.ready.iter().filter(|ready| ready.terms.class == Class::Reject);
+        let bids = rejects().filter_map(|ready| Some(&self.queue.get_job(ready.id)?.bid));
+        // While the node catches up, no block can have outbid it.
+        let missed = bids.filter(|bid| {
+            self.tip == self.server_height && bid.height.is_some_and(|height| height < self.tip)
+        });
+        let outbid_rates =
+            missed.filter_map(|bid| bid.rate).filter(|rate| self.market.has_outbid(*rate));
+        self.reject_floor.record_block(self.tip, outbid_rates.collect(), rejects().count());
     }
 
     /// An offer that was sent holds its coins until the next block, whatever becomes of its members.

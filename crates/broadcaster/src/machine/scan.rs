@@ -30,10 +30,17 @@ fn get_cumulative_slot_limit(class: Class) -> u64 {
     }
 }
 
+fn get_delay_blocks(input: &TxIn) -> u32 {
+    match input.sequence.to_relative_lock_time() {
+        Some(relative::LockTime::Blocks(blocks)) => u32::from(blocks.value()),
+        _ => 0,
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Ready {
     pub id: JobId,
-    /// With the class and the deadline of its first descendant in the queue's order.
+    /// With the class, deadline and weight of its first descendant in the queue's order.
     pub terms: Terms,
 }
 
@@ -142,12 +149,12 @@ impl Scanner<'_> {
             Subject::Post(_) => Readiness::Waiting(self.tip),
         };
         if readiness == Readiness::Ready {
-            let Terms { class, deadline, .. } = *descendant;
+            let Terms { class, deadline, weight, .. } = *descendant;
             match job.subject {
                 Subject::Broadcast(_) => self.job_counts[class].0 += 1,
                 Subject::Post(_) => self.job_counts[class].1 += 1,
             }
-            self.ready.push(Ready { id, terms: Terms { class, deadline, ..job.terms } });
+            self.ready.push(Ready { id, terms: Terms { class, deadline, weight, ..job.terms } });
         }
         self.visited.insert(id, readiness);
         readiness
@@ -177,9 +184,17 @@ impl Scanner<'_> {
             }
             _ => None,
         };
-        for input in &transaction.input {
+        let (timelocked, others): (Vec<_>, _) =
+            transaction.input.iter().partition(|input| get_delay_blocks(input) > 0);
+        for input in timelocked.into_iter().chain(others) {
             match self.assess_input(input, descendant, depth)? {
                 Readiness::Ready => {}
+                // It cannot confirm yet, so it must not raise the class of its other parents.
+                waiting @ Readiness::Waiting(_)
+                    if get_delay_blocks(input) > 0 && !descendant.class.is_dispute() =>
+                {
+                    return Ok(waiting);
+                }
                 Readiness::Waiting(height) => wake_height = wake_height.max(Some(height)),
                 finished @ Readiness::Finished(_) => return Ok(finished),
             }
@@ -194,10 +209,7 @@ impl Scanner<'_> {
         depth: usize,
     ) -> Result<Readiness, StoreError> {
         let parent_txid = input.previous_output.txid;
-        let delay_blocks = match input.sequence.to_relative_lock_time() {
-            Some(relative::LockTime::Blocks(blocks)) => u32::from(blocks.value()),
-            _ => 0,
-        };
+        let delay_blocks = get_delay_blocks(input);
         if let Some(parent) = self.chain.get_confirmation(&parent_txid)? {
             let wake_height = parent.position.height.add_blocks(delay_blocks.saturating_sub(1));
             return Ok(match delay_blocks {

@@ -1,7 +1,8 @@
-//! Whether `reject_window` has room for the most false Claims, at the fee machine's real rate.
+//! Whether the timeouts have room for the most false Claims, at the fee machine's real rate.
 
 use tovana_protocol::Parameters;
 use tovana_protocol::base::{MAX_BLOCK_TRANSACTIONS, MAX_DISPUTE_SLOTS};
+use tovana_protocol::graph::padding::PADDING_COUNT;
 
 use crate::world::World;
 
@@ -56,4 +57,18 @@ fn no_number_of_vaults_outlasts_the_reject_window_of_era_2() {
             );
         }
     }
+}
+
+/// Until the watcher's first Reject, every slot holds a chain that lacks only its last Padding.
+#[test]
+fn rejects_outpace_padded_claims_and_the_longest_staged_backlog() {
+    let parameters = Parameters::default().extend_for_era_2();
+    let timeout = u64::from(parameters.get_padded_claim_timeout());
+    let (block_slots, padding_count) = (MAX_BLOCK_TRANSACTIONS as u64, u64::from(PADDING_COUNT));
+    // Each Reject also needs a middle node of its own, which takes half as long again.
+    let reject_rate = measure_reject_rate(true) * 2 / 3;
+    assert!(reject_rate * (padding_count + 1) > block_slots, "{reject_rate} a block");
+    let staging_blocks = u64::from(3 * parameters.challenge_window + parameters.game_timeout);
+    let backlog_blocks = (staging_blocks * block_slots / padding_count).div_ceil(reject_rate);
+    assert!(timeout == 4_320 && backlog_blocks + 500 <= timeout, "{backlog_blocks} blocks");
 }

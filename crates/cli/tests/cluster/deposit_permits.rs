@@ -56,7 +56,7 @@ impl Cluster {
 
     fn build_config(&self) -> Config {
         let genesis = &self.devnet.network.genesis;
-        Config { network_id: genesis.compute_network_id(), parameters: genesis.parameters.clone() }
+        Config::from_genesis(genesis)
     }
 
     fn build_coin(&self, amount: Amount) -> bitcoin::TxOut {
@@ -113,7 +113,7 @@ impl Cluster {
         terms: &DepositTerms,
         response: &DepositResponse,
     ) -> Result<Transaction> {
-        let Config { network_id, parameters } = self.build_config();
+        let Config { network_id, parameters, .. } = self.build_config();
         let mut deposit = response.verify(&network_id, &parameters, terms)?;
         response.sign_inputs(&mut deposit, &[self.build_coin(terms.amount)], &self.user.payout);
         Ok(deposit)

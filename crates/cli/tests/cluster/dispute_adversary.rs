@@ -192,8 +192,7 @@ pub async fn certify_hidden_vault(
     let mut alias_keys = Keys::from_seed([9; 32]);
     alias_keys.claim = keys.claim;
     let alias = alias_keys.build_member(Role::Operator, cheater.claim_root);
-    let config =
-        Config { network_id: genesis.compute_network_id(), parameters: genesis.parameters.clone() };
+    let config = Config::from_genesis(genesis);
     let alias_signer = Signer::new(config.clone(), alias_keys, None);
 
     let others = genesis.members.iter().filter(|member| ![cheater, watcher].contains(member));

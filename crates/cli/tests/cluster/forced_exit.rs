@@ -200,7 +200,7 @@ async fn exit_beyond_capital(fixture: &Fixture) -> Report {
         };
         let heights: Vec<_> = records.concat().iter().map(get_height).collect();
         assert!(heights.is_sorted(), "Payouts are out of order: {heights:?}");
-        let claim_timeout = run.get_parameters().claim_timeout;
+        let claim_timeout = run.get_genesis().get_claim_terms().timeout;
         assert!(heights[2].count_blocks_since(heights[1]) > claim_timeout, "{heights:?}");
         assert!(heights[3].count_blocks_since(heights[1]) < 2 * claim_timeout, "{heights:?}");
         Ok(())

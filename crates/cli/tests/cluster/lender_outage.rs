@@ -87,7 +87,8 @@ async fn recover_bond(is_lender_erased: bool) -> Result<()> {
         (start_challenge(&devnet, claim_txid)?, directory.join(LOG_FILE_NAME));
     let bond_txid = wait_for_bond(&devnet, &log_path).await?;
     devnet.kill_nodes(&[WATCHER]);
-    devnet.base_admin.mine_blocks(parameters.claim_timeout - parameters.game_timeout).await?;
+    let claim_timeout = devnet.network.genesis.get_claim_terms().timeout;
+    devnet.base_admin.mine_blocks(claim_timeout - parameters.game_timeout).await?;
     require_failure(process, &log_path, "had to be challenged before").await?;
 
     if is_lender_erased {

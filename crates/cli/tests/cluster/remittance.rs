@@ -234,10 +234,10 @@ fn zero_certificate_vote(evidence: &mut Evidence) {
 }
 
 fn zero_repay_signatures(evidence: &mut Evidence) {
-    let timeout = evidence.network.as_ref().unwrap().genesis.parameters.claim_timeout;
+    let timeout = evidence.network.as_ref().unwrap().genesis.get_claim_terms().timeout;
     for entry in get_transactions(evidence) {
-        if let [vault, connector] = entry.transaction.input.as_mut_slice()
-            && connector.sequence.0 == timeout
+        if let [vault, .., timelocked] = entry.transaction.input.as_mut_slice()
+            && timelocked.sequence.0 == timeout
         {
             vault.witness = bitcoin::Witness::from_slice(&[[0; 64]]);
         }

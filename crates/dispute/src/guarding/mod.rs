@@ -7,13 +7,16 @@ mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tovana_protocol::base::{OutPoint, Txid};
+use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{BaseHeight, Parameters, Signature, VaultIndex};
 
 pub use self::turn::RejectTurn;
 use crate::setup::ChannelId;
-use crate::{ChainError, ChannelPhase, FalseClaim, FinalizedChain, Move, Outcome, Rejecter};
+use crate::{
+    ChainError, ChannelPhase, ClaimChain, FalseClaim, FinalizedChain, Inclusion, Move, Outcome,
+    Rejecter, RepayTimelocks,
+};
 
 /// What the party knows of the claimant without asking anyone.
 pub trait View {
@@ -23,6 +26,10 @@ pub trait View {
     fn get_settlement_lag_blocks(&self) -> Option<u32>;
     /// Whether a Claim on `index` could release a vault, now or once funded.
     fn is_exposed(&self, index: VaultIndex) -> bool;
+    /// Whether the party signs no vault, and so knows one only once it is registered.
+    fn relies_on_registration(&self) -> bool {
+        false
+    }
     /// Returns a stored signature, which need not be valid.
     fn find_reject_signature(&self, tree: &FanOutTree, index: VaultIndex) -> Option<Signature>;
     /// Returns `None` for a watcher, which never waits for another party.
@@ -51,18 +58,20 @@ pub enum Action {
         channel: ChannelId,
         challenge_deadline: BaseHeight,
     },
-    /// Rejects and their tree nodes, parents first.
+    /// Rejects and their tree nodes, parents first. They are repeated when their urgency rises.
     SendRejects(Vec<Move>),
     FetchSignatures(ChannelId, Vec<VaultIndex>),
 }
 
 pub struct ClaimantGuard {
     parameters: Parameters,
+    timelocks: RepayTimelocks,
+    claim_key: OutputKey,
     first_claim_height: BaseHeight,
     channels: BTreeMap<ChannelId, Box<GuardedChannel>>,
     /// False Claims with no known vault. The vault may be in a checkpoint that has yet to settle.
     dormant_claims: Vec<FalseClaim>,
-    /// False Claims with a vault, and with no Reject sent.
+    /// False Claims with a vault, until a Reject has been sent whose urgency cannot rise.
     open_claims: BTreeMap<VaultIndex, OpenClaim>,
     next_review_height: BaseHeight,
     is_challenge_delayed: bool,
@@ -71,9 +80,14 @@ pub struct ClaimantGuard {
 
 struct OpenClaim {
     claim: FalseClaim,
+    chain: ClaimChain,
+    /// False if it is open only because its vault may be registered after its timeout.
+    has_vault: bool,
     /// All are valid.
     signatures: BTreeMap<ChannelId, Signature>,
     needs_review: bool,
+    /// Whether its Reject was sent with the current chain length.
+    is_sent: bool,
 }
 
 impl OpenClaim {
@@ -86,9 +100,16 @@ impl OpenClaim {
 type Phases = BTreeMap<ChannelId, ChannelPhase>;
 
 impl ClaimantGuard {
-    pub fn new(parameters: Parameters, first_claim_height: BaseHeight) -> Self {
+    pub fn new(
+        parameters: Parameters,
+        timelocks: RepayTimelocks,
+        claim_key: OutputKey,
+        first_claim_height: BaseHeight,
+    ) -> Self {
         Self {
             parameters,
+            timelocks,
+            claim_key,
             first_claim_height,
             channels: BTreeMap::new(),
             dormant_claims: Vec::new(),
@@ -129,7 +150,8 @@ impl ClaimantGuard {
         actions.extend(self.plan_rejects(view, &phases)?);
         actions.extend(fetches);
         let claims = self.open_claims.values();
-        self.unprotected_count = claims.filter(|open| !open.is_signed(&phases)).count();
+        self.unprotected_count =
+            claims.filter(|open| open.has_vault && !open.is_signed(&phases)).count();
         Ok(actions)
     }
 
@@ -138,9 +160,13 @@ impl ClaimantGuard {
         self.is_challenge_delayed
     }
 
-    /// Counts the Rejects that are still to be sent.
-    pub fn count_open_claims(&self) -> usize {
-        self.open_claims.len()
+    /// Adds the weights of the Rejects that are still to be sent. Each is 1 before era 3.
+    pub fn sum_unsent_weights(&self) -> usize {
+        self.iterate_unsent_claims().map(|open| usize::from(open.claim.urgency.chain_length)).sum()
+    }
+
+    fn iterate_unsent_claims(&self) -> impl Iterator<Item = &OpenClaim> {
+        self.open_claims.values().filter(|open| !open.is_sent)
     }
 
     /// Counts the open Claims for which no channel that can still reject has a signature.
@@ -156,10 +182,21 @@ impl ClaimantGuard {
         let lag_blocks = view.get_settlement_lag_blocks().unwrap_or(u32::MAX);
         for claim in claims {
             let age_blocks = view.get_finalized_height().count_blocks_since(claim.height);
-            if view.is_exposed(claim.vault_index) {
-                let open = OpenClaim { claim, signatures: BTreeMap::new(), needs_review: true };
+            let is_recent = age_blocks.saturating_sub(lag_blocks) < max_age_blocks;
+            let has_vault = view.is_exposed(claim.vault_index);
+            let mut chain = ClaimChain::new(Inclusion { txid: claim.txid, height: claim.height });
+            // A padded timeout is shorter than that age. A failed read is no evidence of safety.
+            let may_precede_registration = !has_vault
+                && is_recent
+                && view.relies_on_registration()
+                && self.timelocks.awaits_paddings(&chain)
+                && (chain.read_paddings(view.get_chain(), self.claim_key).is_err()
+                    || chain.is_complete());
+            if has_vault || may_precede_registration {
+                let (signatures, needs_review, is_sent) = (BTreeMap::new(), true, false);
+                let open = OpenClaim { claim, chain, has_vault, signatures, needs_review, is_sent };
                 self.open_claims.insert(claim.vault_index, open);
-            } else if age_blocks.saturating_sub(lag_blocks) < max_age_blocks {
+            } else if is_recent {
                 self.dormant_claims.push(claim);
             }
         }
@@ -203,7 +240,7 @@ impl ClaimantGuard {
             .collect()
     }
 
-    /// Forgets the Claims that are void, and looks for the signatures of the others.
+    /// Forgets the Claims that are void, and looks for the Paddings and signatures of the others.
     fn review_claims(
         &mut self,
         view: &impl View,
@@ -216,7 +253,14 @@ impl ClaimantGuard {
                 void_indexes.push(index);
                 continue;
             }
-            open.needs_review = false;
+            let urgency = self.timelocks.read_urgency(
+                view.get_chain(),
+                &mut open.chain,
+                (self.claim_key, index),
+                || view.is_exposed(index),
+            )?;
+            open.is_sent &= urgency.chain_length == open.claim.urgency.chain_length;
+            (open.claim.urgency, open.needs_review) = (urgency, false);
             for id in phases.keys() {
                 let rejecter = &self.channels[id].rejecter;
                 if !open.signatures.contains_key(id)
@@ -241,11 +285,11 @@ impl ClaimantGuard {
         phases: &Phases,
     ) -> Result<Option<Action>, ChainError> {
         let (mut moves, mut due_indexes) = (Vec::new(), BTreeSet::new());
-        let (turn, backlog_count) = (view.get_reject_turn(), self.open_claims.len());
+        let (turn, backlog_count) = (view.get_reject_turn(), self.iterate_unsent_claims().count());
         for (id, phase) in phases {
             let ChannelPhase::Ended(Outcome::Forfeited(forfeit)) = phase else { continue };
             let mut due_claims = Vec::new();
-            for (index, OpenClaim { claim, signatures, .. }) in &self.open_claims {
+            for OpenClaim { claim, signatures, .. } in self.iterate_unsent_claims() {
                 let start_height = turn.map(|turn| {
                     turn.compute_start_height(
                         &self.parameters,
@@ -256,7 +300,7 @@ impl ClaimantGuard {
                 });
                 if let Some(signature) = signatures.get(id)
                     && start_height.is_none_or(|height| height <= view.get_finalized_height())
-                    && due_indexes.insert(*index)
+                    && due_indexes.insert(claim.vault_index)
                 {
                     due_claims.push(FalseClaim { reject_signature: Some(*signature), ..*claim });
                 }
@@ -264,7 +308,10 @@ impl ClaimantGuard {
             let rejecter = &self.channels[id].rejecter;
             moves.extend(rejecter.plan_rejects(view.get_chain(), due_claims)?.moves);
         }
-        self.open_claims.retain(|index, _| !due_indexes.contains(index));
+        self.open_claims.retain(|index, open| {
+            open.is_sent |= due_indexes.contains(index);
+            !open.is_sent || self.timelocks.awaits_paddings(&open.chain)
+        });
         Ok((!moves.is_empty()).then_some(Action::SendRejects(moves)))
     }
 }

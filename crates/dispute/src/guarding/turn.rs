@@ -28,7 +28,7 @@ impl RejectTurn {
     ) -> BaseHeight {
         let first_height = forfeit_height.max(claim.height);
         let backlog_blocks = backlog_count.div_ceil(MIN_REJECTS_PER_BLOCK) as u32;
-        let slack_blocks = (claim.height.add_blocks(parameters.claim_timeout))
+        let slack_blocks = (claim.urgency.repay_height.unwrap_or(BaseHeight(u32::MAX)))
             .count_blocks_since(first_height.add_blocks(backlog_blocks));
         let turn_blocks = (slack_blocks / 2 / self.count).min(parameters.select_timeout);
         // Indexes under one tree node share a turn, so that only one operator pays for that node.

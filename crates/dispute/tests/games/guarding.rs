@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tovana_dispute::guarding::{Action, ClaimantGuard, Event, GuardedChannel, RejectTurn, View};
-use tovana_dispute::{FalseClaim, FinalizedChain, MoveKind};
+use tovana_dispute::{FalseClaim, FinalizedChain, MoveKind, RepayTimelocks};
 use tovana_keys::ToBitcoin;
 use tovana_protocol::base::{SEQUENCE_FINAL, Transaction, TxIn, TxOut};
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Amount, BaseHeight, Signature, VaultIndex};
+use tovana_protocol::{Amount, BaseHeight, Era, Signature, VaultIndex};
 
-use crate::support::{Fixture, PARAMETERS, Party, Simulation, get_claimant_keys};
+use crate::support::{Fixture, PARAMETERS, Party, Simulation, get_claim_tree, get_claimant_keys};
 
 struct TestView {
     simulation: Simulation,
@@ -18,6 +18,8 @@ struct TestView {
     signatures: BTreeMap<VaultIndex, Signature>,
     lag_blocks: Option<u32>,
     turn: Option<RejectTurn>,
+    timelocks: RepayTimelocks,
+    relies_on_registration: bool,
 }
 
 impl View for TestView {
@@ -35,6 +37,10 @@ impl View for TestView {
 
     fn is_exposed(&self, index: VaultIndex) -> bool {
         self.vault_indexes.contains(&index)
+    }
+
+    fn relies_on_registration(&self) -> bool {
+        self.relies_on_registration
     }
 
     fn find_reject_signature(&self, _: &FanOutTree, index: VaultIndex) -> Option<Signature> {
@@ -55,7 +61,16 @@ impl TestView {
             |claim: &mut FalseClaim| (claim.vault_index, claim.reject_signature.take().unwrap());
         let signatures: BTreeMap<_, _> = claims.iter_mut().map(take_signature).collect();
         let vault_indexes = signatures.keys().copied().collect();
-        Self { simulation, claims, vault_indexes, signatures, lag_blocks: Some(0), turn: None }
+        Self {
+            simulation,
+            claims,
+            vault_indexes,
+            signatures,
+            lag_blocks: Some(0),
+            turn: None,
+            relies_on_registration: false,
+            timelocks: RepayTimelocks::new(Era::One, &PARAMETERS, VaultIndex(0)),
+        }
     }
 
     fn win_game(&mut self) {
@@ -70,7 +85,12 @@ impl TestView {
             challenge_txid: fixture.graph.get_challenge_txid(),
             rejecter: fixture.build_rejecter(),
         };
-        let mut guard = ClaimantGuard::new(PARAMETERS.clone(), self.claims[0].height);
+        let mut guard = ClaimantGuard::new(
+            PARAMETERS.clone(),
+            self.timelocks,
+            get_claim_tree().key,
+            self.claims[0].height,
+        );
         let held = Event::ChannelHeld(fixture.offer.compute_id(), channel.into());
         guard.process_event(self, held).unwrap();
         let actions = guard.process_event(self, Event::ClaimsJudgedFalse(self.claims.clone()));
@@ -114,7 +134,7 @@ fn a_claim_costs_no_reject_and_no_call_until_it_has_a_vault() {
     view.win_game();
     let (mut guard, actions) = view.start_guard();
     assert_eq!((actions.len(), list_rejected_indexes(&actions)), (1, vec![1]));
-    assert_eq!((guard.count_open_claims(), guard.count_unprotected_claims()), (0, 0));
+    assert_eq!((guard.sum_unsent_weights(), guard.count_unprotected_claims()), (0, 0));
 
     view.vault_indexes.insert(VaultIndex(2));
     view.simulation.ledger.mine_blocks(PARAMETERS.select_timeout);
@@ -195,7 +215,7 @@ fn a_claim_without_a_vault_is_kept_while_a_vault_could_still_settle() {
     view.simulation.ledger.mine_blocks(PARAMETERS.select_timeout);
     let open_counts = guards.map(|mut guard| {
         guard.process_event(&view, Event::ViewChanged).unwrap();
-        guard.count_open_claims()
+        guard.sum_unsent_weights()
     });
     assert_eq!(open_counts, [1, 0]);
 }
@@ -211,4 +231,84 @@ fn claims_under_one_tree_node_share_a_turn() {
         turns.push(list_rejected_indexes(&guard.process_event(&view, Event::ViewChanged).unwrap()));
     }
     assert_eq!(turns, [vec![0, 1, 1_023], vec![1_024], vec![1 << 23]]);
+}
+
+impl TestView {
+    /// Confirms the first `count` Paddings of a Claim, and returns the height of the last.
+    fn confirm_paddings(&mut self, claim_index: usize, count: usize) -> u32 {
+        let (ledger, key) = (&mut self.simulation.ledger, get_claimant_keys().claim);
+        let paddings: Vec<_> =
+            tovana_bridge::sign_paddings(self.claims[claim_index].txid, &key).take(count).collect();
+        let txid = paddings[count - 1].compute_txid();
+        ledger.submit_package(paddings).unwrap();
+        ledger.mine_blocks(PARAMETERS.select_timeout);
+        ledger.get_confirmation_height(&txid).unwrap()
+    }
+}
+
+/// Returns the index, deadline and weight of each Reject.
+fn list_urgencies(actions: &[Action]) -> Vec<(u32, u32, u8)> {
+    let moves = actions.iter().flat_map(|action| match action {
+        Action::SendRejects(moves) => moves.as_slice(),
+        _ => &[],
+    });
+    let to_urgency = |it: &tovana_dispute::Move| match it.kind {
+        MoveKind::Reject(index) => Some((index.0, it.deadline.0, it.weight)),
+        _ => None,
+    };
+    moves.filter_map(to_urgency).collect()
+}
+
+#[test]
+fn padded_claims_go_by_deadline_and_then_length_and_are_sent_again_when_they_grow() {
+    let (mut view, timeout) = (TestView::new(&[1, 2, 3]), PARAMETERS.get_padded_claim_timeout());
+    view.timelocks = RepayTimelocks::new(Era::Three, &PARAMETERS, VaultIndex(0));
+    view.confirm_paddings(1, 6);
+    let deadline = view.confirm_paddings(2, 7) + timeout - 1;
+    view.win_game();
+    let (mut guard, actions) = view.start_guard();
+    assert_eq!(list_urgencies(&actions), [(3, deadline, 8), (2, u32::MAX, 7), (1, u32::MAX, 1)]);
+
+    let deadline = view.confirm_paddings(0, 7) + timeout - 1;
+    let actions = guard.process_event(&view, Event::ViewChanged).unwrap();
+    assert_eq!(list_urgencies(&actions), [(1, deadline, 8)]);
+    assert_eq!(guard.sum_unsent_weights(), 0);
+}
+
+#[test]
+fn claim_on_an_earlier_eras_vault_has_the_earlier_deadline_until_that_vault_is_swept() {
+    let mut view = TestView::new(&[1, 2, 3, 4]);
+    let parameters = PARAMETERS.clone().extend_for_era_2();
+    view.timelocks = RepayTimelocks::new(Era::Three, &parameters, VaultIndex(4));
+    let padded_deadline = view.confirm_paddings(1, 7) + parameters.get_padded_claim_timeout() - 1;
+    let (mut guard, _) = view.start_guard();
+    assert_eq!(guard.sum_unsent_weights(), 11);
+    view.vault_indexes.remove(&VaultIndex(3));
+    view.win_game();
+    let actions = guard.process_event(&view, Event::ViewChanged).unwrap();
+    let unpadded_deadline = view.claims[0].height.0 + parameters.claim_timeout - 1;
+    assert_eq!(
+        list_urgencies(&actions),
+        [(2, padded_deadline, 8), (1, unpadded_deadline, 1), (3, u32::MAX, 1), (4, u32::MAX, 1)]
+    );
+}
+
+#[test]
+fn standing_watcher_rejects_a_complete_claim_before_its_vault_is_registered() {
+    let mut view = TestView::new(&[1, 2, 3]);
+    view.timelocks = RepayTimelocks::new(Era::Three, &PARAMETERS, VaultIndex(0));
+    view.vault_indexes.clear();
+    view.signatures.remove(&VaultIndex(3));
+    for (claim_index, count) in [(0, 6), (1, 7), (2, 7)] {
+        view.confirm_paddings(claim_index, count);
+    }
+    view.win_game();
+    assert!(view.start_guard().1.is_empty());
+
+    view.relies_on_registration = true;
+    let (guard, actions) = view.start_guard();
+    assert_eq!((list_rejected_indexes(&actions), guard.count_unprotected_claims()), (vec![2], 0));
+    assert!(
+        matches!(&actions[1], Action::FetchSignatures(_, indexes) if *indexes == [VaultIndex(3)])
+    );
 }

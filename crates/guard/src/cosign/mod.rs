@@ -87,5 +87,9 @@ pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
 }
 
 pub fn build_config(guard: &Guard) -> Config {
-    Config { network_id: guard.network_id, parameters: guard.genesis.parameters.clone() }
+    Config {
+        network_id: guard.network_id,
+        parameters: guard.genesis.parameters.clone(),
+        era: guard.genesis.get_era(),
+    }
 }

@@ -24,7 +24,7 @@ use tovana_bridge::presign::{BatchGraph, Config, MAX_MESSAGE_BYTES, Record, Rese
 use tovana_chain::ToBitcoin as _;
 use tovana_dispute::FinalizedChain as _;
 use tovana_ledger::Queries;
-use tovana_protocol::{Address, BaseHeight, Vault, VaultIndex};
+use tovana_protocol::{Address, BaseHeight, Era, Vault, VaultIndex};
 use tovana_state::Tree;
 
 use super::build_config;
@@ -275,11 +275,12 @@ pub(crate) async fn fetch_graph(
 
 async fn store_if_valid(guard: &Guard, graph: BatchGraph) -> anyhow::Result<bool> {
     let job = move |guard: &Guard| {
-        // The Repays of era 1 have its `claim_timeout`, and an unfunded vault outlives an upgrade.
-        let parameters = guard.genesis.to_original().parameters;
-        let configs = [build_config(guard), Config { parameters, ..build_config(guard) }];
-        let is_valid =
-            configs.iter().any(|it| graph.verify_for_signer(it, &guard.keys.get_address()));
+        // Each era has its own Repays. An unfunded vault outlives an upgrade, and the vault of a
+        // sweep precedes it.
+        let original = Config::from_genesis(&guard.genesis.to_original());
+        let upgraded = Era::ALL.into_iter().skip(1).rev().map(|era| original.to_upgraded(era));
+        let mut configs = upgraded.chain([original.clone()]);
+        let is_valid = configs.any(|it| graph.verify_for_signer(&it, &guard.keys.get_address()));
         if is_valid {
             guard.graphs.restore_record(&Record::Graph(Box::new(graph)))?;
         }

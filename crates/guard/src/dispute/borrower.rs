@@ -319,7 +319,6 @@ async fn follow_game(
     claim: &FinalClaim,
     mut report: impl FnMut(BorrowerEvent),
 ) -> anyhow::Result<()> {
-    let repay_height = claim.height.add_blocks(guard.genesis.parameters.claim_timeout);
     let connector = OutPoint { txid: claim_txid, vout: CLAIM_CONNECTOR_VOUT };
     let mut heights = guard.base.subscribe();
     let mut reported = None;
@@ -340,6 +339,7 @@ async fn follow_game(
         match (reported.as_ref().and_then(|game| game.outcome), chain.find_spender(connector)?) {
             (Some(Outcome::Dismissed(_)), _) => bail!("the claimant dismissed the challenge"),
             (Some(_), Some(spender)) => {
+                let repay_height = claim.read_repay_height(guard, claim_txid)?;
                 ensure!(spender.height < repay_height, "the Claim was not rejected in time");
                 report(BorrowerEvent::ClaimRejected(spender));
                 return Ok(());

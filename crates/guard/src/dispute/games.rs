@@ -111,8 +111,11 @@ pub fn build_move_broadcast(
 }
 
 fn to_broadcast(class: Class, next_move: Move) -> Broadcast {
-    let Move { transaction, anchor_vout, anchor_key, deadline, .. } = next_move;
-    Broadcast::new(class, transaction).with_anchor(anchor_vout, anchor_key).with_deadline(deadline)
+    let Move { transaction, anchor_vout, anchor_key, deadline, weight, .. } = next_move;
+    Broadcast::new(class, transaction)
+        .with_anchor(anchor_vout, anchor_key)
+        .with_deadline(deadline)
+        .with_weight(weight)
 }
 
 #[cfg(test)]
@@ -135,6 +138,7 @@ mod tests {
             anchor_vout: 0,
             anchor_key: anchor_node.key,
             deadline: chain.get_height().add_blocks(30),
+            weight: 1,
         })]);
         for _ in 0..30 {
             chain.bid_for_block(250_000);

@@ -8,6 +8,7 @@ use tovana_circuit::Player;
 use tovana_dispute::guarding::{Event, RejectTurn};
 use tovana_dispute::setup::ChannelId;
 use tovana_keys::Keys;
+use tovana_ledger::Queries;
 use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{BaseHeight, Vault, VaultIndex};
 use tovana_storage::Store;
@@ -19,7 +20,7 @@ use super::records::{Channel, HeldChannel};
 use super::rejects::fetch_signatures;
 use super::tasks::TaskSet;
 use super::{Channels, roles};
-use crate::cosign::{GraphStore, build_config};
+use crate::cosign::GraphStore;
 use crate::settlement::SettledView;
 use crate::{Guard, NodeKind};
 
@@ -42,7 +43,7 @@ pub async fn guard_claimant(
     let (fetch_events, mut fetched) = mpsc::unbounded_channel();
     let mut driver = Driver {
         guard: guard.clone(),
-        monitor: ClaimantMonitor::new(build_config(&guard), claim_tree, first_claim_height),
+        monitor: ClaimantMonitor::new(&guard.genesis, claim_tree, first_claim_height),
         games: TaskSet::new(),
         fetches: JoinSet::new(),
         fetch_events,
@@ -55,7 +56,7 @@ pub async fn guard_claimant(
         let result = driver.run_step(event.take().unwrap_or(Event::ViewChanged)).await;
         guard.channels.reject_failures.report_result(&guard.health, claim_tree.root, result);
         let mut forecast = guard.broadcaster.start_forecast();
-        forecast.add_transactions(driver.monitor.count_open_claims());
+        forecast.add_transactions(driver.monitor.sum_unsent_weights());
         tokio::select! {
             result = heights.changed() => result?,
             result = settled_views.changed() => result?,
@@ -153,6 +154,11 @@ impl NodeState for Guard {
 
     fn get_reject_turn(&self) -> Option<RejectTurn> {
         roles::get_reject_turn(self)
+    }
+
+    fn is_standing_watcher(&self) -> bool {
+        let ledger = &self.settlement.get_view().ledger;
+        self.kind == NodeKind::Watcher && ledger.get_member(&self.keys.get_address()).is_none()
     }
 
     fn iterate_registered_vaults(

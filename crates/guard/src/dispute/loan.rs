@@ -13,7 +13,9 @@ use bitcoin::ScriptBuf;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_dispute::setup::{Acceptance, ChannelId};
-use tovana_dispute::{ChannelPhase, FinalizedChain, Outcome};
+use tovana_dispute::{
+    ChannelPhase, ClaimChain, FinalizedChain, Inclusion, Outcome, RepayTimelocks,
+};
 use tovana_ledger::Rules;
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
@@ -173,12 +175,11 @@ impl LoanStep {
     /// Returns the tip from which the remaining transactions could miss the Claim's Repay. Each of
     /// the bond, Challenge, Forfeit and Reject gets a move's time to confirm, and the next step
     /// waits for the finality of the bond and of Forfeit.
-    fn compute_last_height(self, parameters: &Parameters, claim_height: BaseHeight) -> BaseHeight {
-        let Parameters { select_timeout, confirmations, game_timeout, claim_timeout, .. } =
-            *parameters;
+    fn compute_last_height(self, parameters: &Parameters, repay_height: BaseHeight) -> BaseHeight {
+        let Parameters { select_timeout, confirmations, game_timeout, .. } = *parameters;
         let bond_blocks = if self == Self::BeforeBond { select_timeout + confirmations } else { 0 };
         let required_blocks = bond_blocks + game_timeout + 3 * select_timeout + confirmations;
-        claim_height.add_blocks(claim_timeout.saturating_sub(required_blocks))
+        BaseHeight(repay_height.0.saturating_sub(required_blocks))
     }
 }
 
@@ -198,9 +199,21 @@ impl FinalClaim {
         Ok(Self { tree, vault_index, height })
     }
 
+    /// Returns the first height at which a Repay could be valid, or `u32::MAX` if no timeout has
+    /// started. One that starts later leaves time for a whole loan.
+    pub fn read_repay_height(&self, guard: &Guard, txid: Txid) -> anyhow::Result<BaseHeight> {
+        let urgency = RepayTimelocks::from_genesis(&guard.genesis).read_urgency(
+            &ChainView::new(guard),
+            &mut ClaimChain::new(Inclusion { txid, height: self.height }),
+            (self.tree.key, self.vault_index),
+            || true,
+        )?;
+        Ok(urgency.repay_height.unwrap_or(BaseHeight(u32::MAX)))
+    }
+
     pub fn read_status(&self, guard: &Guard, txid: Txid) -> anyhow::Result<ClaimStatus> {
         let connector = OutPoint { txid, vout: CLAIM_CONNECTOR_VOUT };
-        let repay_height = self.height.add_blocks(guard.genesis.parameters.claim_timeout);
+        let repay_height = self.read_repay_height(guard, txid)?;
         let verdict =
             guard.settlement.get_view().get_claim_verdict(&self.tree.root, self.vault_index);
         Ok(match (verdict, ChainView::new(guard).find_spender(connector)?) {
@@ -219,7 +232,8 @@ impl FinalClaim {
         if let Some(spender) = chain.find_spender(OutPoint { txid, vout: CLAIM_CONNECTOR_VOUT })? {
             bail!("Claim {txid} was already resolved by transaction {}", spender.txid);
         }
-        let last_height = step.compute_last_height(&guard.genesis.parameters, self.height);
+        let repay_height = self.read_repay_height(guard, txid)?;
+        let last_height = step.compute_last_height(&guard.genesis.parameters, repay_height);
         ensure!(
             guard.base.get_tip_height() < last_height,
             "Claim {txid} had to be challenged before base height {last_height}"
@@ -240,7 +254,8 @@ pub fn read_final_transaction(
 
 #[cfg(test)]
 mod tests {
-    use tovana_dispute::Inclusion;
+    use tovana_protocol::Era;
+    use tovana_protocol::graph::ClaimTerms;
 
     use super::ClaimStatus::*;
     use super::*;
@@ -270,13 +285,16 @@ mod tests {
 
     #[test]
     fn last_accepted_start_leaves_time_for_every_transaction_and_its_finality() {
-        for parameters in [Parameters::default(), Parameters::default().extend_for_era_2()] {
+        for era in Era::ALL {
+            let defaults = Parameters::default();
+            let parameters = if era == Era::One { defaults } else { defaults.extend_for_era_2() };
+            let timeout = ClaimTerms::new(era, &parameters).timeout;
             let Parameters { select_timeout, confirmations, game_timeout, .. } = parameters;
             let [start, loan] = [LoanStep::BeforeBond, LoanStep::BondFinal]
-                .map(|step| step.compute_last_height(&parameters, BaseHeight(0)).0);
+                .map(|step| step.compute_last_height(&parameters, BaseHeight(timeout)).0);
             assert!(start + select_timeout + confirmations <= loan);
             let forfeit = loan + select_timeout + game_timeout + select_timeout;
-            assert!(forfeit + confirmations + select_timeout <= parameters.claim_timeout);
+            assert!(forfeit + confirmations + select_timeout <= timeout);
             assert!(start > parameters.challenge_window);
         }
     }

@@ -11,11 +11,11 @@ use tovana_bridge::presign::Config;
 use tovana_broadcaster::Broadcast;
 use tovana_dispute::guarding::{Action, ClaimantGuard, Event, GuardedChannel, RejectTurn, View};
 use tovana_dispute::setup::ChannelId;
-use tovana_dispute::{FalseClaim, FinalizedChain, Inclusion, Rejecter};
+use tovana_dispute::{FalseClaim, FinalizedChain, Inclusion, Rejecter, RepayTimelocks, Urgency};
 use tovana_keys::Keys;
 use tovana_protocol::base::Tag;
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
-use tovana_protocol::{BaseHeight, Signature, Vault, VaultIndex};
+use tovana_protocol::{BaseHeight, Genesis, Signature, Vault, VaultIndex};
 use tovana_storage::Store;
 
 use super::Channels;
@@ -44,6 +44,10 @@ pub trait NodeState {
     fn is_chain_synced(&self) -> bool;
     fn get_settled_view(&self) -> Arc<SettledView>;
     fn get_reject_turn(&self) -> Option<RejectTurn>;
+    /// See [`View::relies_on_registration`].
+    fn is_standing_watcher(&self) -> bool {
+        false
+    }
     /// Lists the registered vaults with `index` that the owner of `claim_tree` signed.
     fn iterate_registered_vaults(
         &self,
@@ -74,10 +78,12 @@ pub struct ClaimantMonitor {
 }
 
 impl ClaimantMonitor {
-    pub fn new(config: Config, claim_tree: ClaimTree, first_claim_height: BaseHeight) -> Self {
+    pub fn new(genesis: &Genesis, claim_tree: ClaimTree, first_claim_height: BaseHeight) -> Self {
+        let (parameters, timelocks) =
+            (genesis.parameters.clone(), RepayTimelocks::from_genesis(genesis));
         Self {
-            machine: ClaimantGuard::new(config.parameters.clone(), first_claim_height),
-            config,
+            machine: ClaimantGuard::new(parameters, timelocks, claim_tree.key, first_claim_height),
+            config: Config::from_genesis(genesis),
             claim_tree,
             exposure: Exposure::new(claim_tree),
             channels: BTreeMap::new(),
@@ -115,7 +121,13 @@ impl ClaimantMonitor {
             let is_false = claim_root == self.claim_tree.root
                 && compute_claim_txid(&self.claim_tree, vault_index) == Some(txid)
                 && view.get_claim_verdict(&claim_root, vault_index) != Some(true);
-            is_false.then_some(FalseClaim { txid, vault_index, height, reject_signature: None })
+            is_false.then_some(FalseClaim {
+                txid,
+                vault_index,
+                height,
+                urgency: Urgency::LOWEST,
+                reject_signature: None,
+            })
         };
         let claims: Vec<_> = tags.into_iter().filter_map(to_false_claim).collect();
         if !claims.is_empty() {
@@ -129,9 +141,9 @@ impl ClaimantMonitor {
         std::mem::take(&mut self.actions)
     }
 
-    /// Counts the Rejects that are still to be sent.
-    pub fn count_open_claims(&self) -> usize {
-        self.machine.count_open_claims()
+    /// Adds the weights of the Rejects that are still to be sent.
+    pub fn sum_unsent_weights(&self) -> usize {
+        self.machine.sum_unsent_weights()
     }
 
     /// Fails while a vault is at risk for a reason that the node's operator must know.
@@ -179,11 +191,10 @@ impl ClaimantMonitor {
 
     fn describe_channel(&self, keys: &Keys, held: &HeldChannel) -> Event {
         let (channel, key) = (&held.channel, held.derive_seed(keys).derive_key());
-        let claim_timeout = self.config.parameters.claim_timeout;
         let guarded = GuardedChannel {
             root: channel.get_root(),
             challenge_txid: channel.challenge_txid,
-            rejecter: Rejecter::new(self.claim_tree, channel.get_reject_tree(), key, claim_timeout),
+            rejecter: Rejecter::new(self.claim_tree, channel.get_reject_tree(), key),
         };
         Event::ChannelHeld(channel.id, guarded.into())
     }
@@ -228,6 +239,10 @@ impl<N: NodeState, B: BaseChain> View for NodeView<'_, N, B> {
             tracing::warn!(%index, "cannot look up the vault of a false Claim: {error:#}");
             true
         })
+    }
+
+    fn relies_on_registration(&self) -> bool {
+        self.node.is_standing_watcher()
     }
 
     fn find_reject_signature(&self, tree: &FanOutTree, index: VaultIndex) -> Option<Signature> {

@@ -48,7 +48,7 @@ pub struct RunningGame {
     pub remaining_blocks: u32,
 }
 
-/// A claimant's first false Claim, until its Repay becomes valid.
+/// A claimant's first false Claim, until its Repay can become valid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecentFalseClaim {
     pub claimant: Address,
@@ -61,7 +61,7 @@ pub fn list_recent_false_claims(guard: &Guard) -> Vec<RecentFalseClaim> {
     let summary = view.get_summary();
     let claims = summary.members.iter().filter_map(|record| {
         let height = view.get_first_false_claim(&record.member.claim_root)?;
-        let repay_height = height.add_blocks(guard.genesis.parameters.claim_timeout);
+        let repay_height = height.add_blocks(guard.genesis.get_claim_terms().timeout);
         let remaining_blocks = repay_height.count_blocks_since(tip);
         Some(RecentFalseClaim { claimant: record.member.address, height, remaining_blocks })
     });

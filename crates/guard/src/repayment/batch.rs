@@ -4,9 +4,12 @@ use std::collections::HashSet;
 
 use anyhow::Context as _;
 use bitcoin::{Transaction, Txid};
-use tovana_bridge::{sign_branch, sign_claim, sign_repay};
+use tovana_bridge::{compute_claim_txid, sign_branch, sign_claim, sign_paddings, sign_repay};
 use tovana_broadcaster::{Broadcast, Class};
-use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, repay};
+use tovana_protocol::graph::padding::PADDING_COUNT;
+use tovana_protocol::graph::{
+    CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, padding, repay,
+};
 use tovana_protocol::{Member, Vault, VaultIndex};
 
 use crate::Guard;
@@ -33,22 +36,30 @@ impl<'a> ClaimBatch<'a> {
         };
         let key = guard.keys.claim;
         let describe = || format!("vault index {} is outside the claim tree", vault.index);
-        self.add_bare_claim(vault.index).with_context(describe)?;
-        let claim_timeout = guard.genesis.parameters.claim_timeout;
-        let repay =
-            sign_repay(vault, member, claim_timeout, &signature, &key).with_context(describe)?;
+        self.add_chain(vault.index, PADDING_COUNT).with_context(describe)?;
+        let terms = guard.genesis.get_claim_terms();
+        let repay = sign_repay(vault, member, terms, &signature, &key).with_context(describe)?;
         // Above the Claims, so that they cannot use up the fees that bring the capital back.
         self.broadcasts.push(wrap_repay(Class::Exit, repay.clone()));
         Ok(Some(repay))
     }
 
-    /// Adds a Claim without its Repay. Returns `None` if `index` is outside the claim tree.
-    pub fn add_bare_claim(&mut self, index: VaultIndex) -> Option<()> {
+    /// Adds a Claim without its Repay, and from era 3 on its first `padding_count` Paddings.
+    /// Returns `None` if `index` is outside the claim tree.
+    pub fn add_chain(&mut self, index: VaultIndex, padding_count: u8) -> Option<()> {
         let (tree, key) = (self.member.get_claim_tree(), self.guard.keys.claim);
         self.add_branch(index, Class::Routine).ok()?;
-        let claim = sign_claim(&tree, index, &key)?;
-        self.broadcasts
-            .push(Broadcast::new(Class::Routine, claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
+        let claim = Broadcast::new(Class::Routine, sign_claim(&tree, index, &key)?);
+        if !self.guard.genesis.get_claim_terms().is_padded {
+            self.broadcasts.push(claim.with_anchor(CLAIM_ANCHOR_VOUT, key));
+            return Some(());
+        }
+        // A fee child would conflict with the first Padding, so that one's child pays for both.
+        self.broadcasts.push(claim);
+        let paddings = sign_paddings(compute_claim_txid(&tree, index)?, &key);
+        self.broadcasts.extend(paddings.take(padding_count.into()).map(|transaction| {
+            Broadcast::new(Class::Routine, transaction).with_anchor(padding::ANCHOR_VOUT, key)
+        }));
         Some(())
     }
 

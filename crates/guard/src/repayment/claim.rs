@@ -1,7 +1,7 @@
 //! Claims each vault that the settled ledger has assigned to this node, unless it is released.
 //!
 //! Only the settled ledger counts: a Claim against any other is false, and forfeits the stake.
-//! The broadcaster gets the Claim and its Repay together, and holds the Repay until `claim_timeout`.
+//! The broadcaster gets the Claim and its Repay together, and holds the Repay until its timelock ends.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -12,9 +12,11 @@ use tovana_protocol::{Address, BaseHeight, Member, Vault, VaultIndex};
 
 use super::AssignedVaults;
 use super::batch::ClaimBatch;
+use super::cancellation::build_cancellation;
 use super::release::Releaser;
 use super::sharing::{SharedRepay, share_repays};
 use crate::Guard;
+use crate::dispute::ChainView;
 use crate::health::Duty;
 
 pub(super) async fn collect_vaults(
@@ -24,8 +26,8 @@ pub(super) async fn collect_vaults(
     let (mut views, address) = (guard.settlement.watch_view(), guard.keys.get_address());
     // A restart repeats the submissions, which are idempotent.
     let (mut assigned, mut unclaimed) = (AssignedVaults::new(address), Vec::<Vault>::new());
-    let parameters = &guard.genesis.parameters;
-    let max_delay_blocks = parameters.claim_timeout + parameters.availability_window;
+    let terms = guard.genesis.get_claim_terms();
+    let max_delay_blocks = terms.timeout + guard.genesis.parameters.availability_window;
     let mut due_heights = VecDeque::new();
     // A replay passes assignments that have ended, and may reveal that the rules have changed.
     guard.base.wait_until_synced().await;
@@ -78,6 +80,11 @@ pub(super) async fn collect_vaults(
                     .try_for_each(|it| check_delay(&mut it.due_heights, &view.ledger, address)),
             );
         guard.health.report(Duty::Repayment, result);
+        if terms.is_padded {
+            let overdue = due_heights.iter().take_while(|(_, height)| *height < view.height);
+            cancel_broken_claims(&guard, &member, overdue.map(|(index, _)| *index).collect())
+                .await?;
+        }
         if let Some(releaser) = &mut releaser
             && releaser.run_session(&view, &member).await?
         {
@@ -102,6 +109,22 @@ fn check_delay(
         "vault {index} was to be repaid by height {due_height}; \
          send coins for the base fees to the node's payout address"
     );
+    Ok(())
+}
+
+async fn cancel_broken_claims(
+    guard: &Guard,
+    member: &Member,
+    indexes: Vec<VaultIndex>,
+) -> anyhow::Result<()> {
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let (chain, tree) = (ChainView::new(guard), member.get_claim_tree());
+    let build = |index| build_cancellation(&chain, (&tree, guard.keys.claim), index).transpose();
+    let cancellations: Result<_, _> =
+        block_in_place(|| indexes.into_iter().filter_map(build).collect());
+    guard.broadcaster.submit(cancellations?).await;
     Ok(())
 }
 

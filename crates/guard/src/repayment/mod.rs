@@ -1,8 +1,8 @@
 //! Turning a claimant's side balance back into base coins.
 //!
 //! ```text
-//! Redeem ─(settlement)─┬─► Claim ─(claim_timeout)─► Repay
-//!                      └─► Release, in era 2
+//! Redeem ─(settlement)─┬─► Claim and Paddings ─(timeout)─► Repay
+//!                      └─► Release, from era 2 on
 //! ```
 //!
 //! Capital is idle for that whole time, so a claimant redeems as soon as it can afford a vault.
@@ -10,6 +10,7 @@
 
 mod assigned_vaults;
 mod batch;
+mod cancellation;
 mod claim;
 mod drain;
 mod free_vaults;

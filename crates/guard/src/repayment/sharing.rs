@@ -123,20 +123,20 @@ fn verify_repay(
     ensure!(ledger.is_owed_vault(claimant.address, repay.vault_index), "it is not the sender's");
     let claim_txid = compute_claim_txid(&claimant.get_claim_tree(), repay.vault_index)
         .context("the index is out of range")?;
-    let claim_timeout = guard.genesis.parameters.claim_timeout;
-    let expected = build_repay(&record.vault, claim_txid, claimant.payout_key, claim_timeout);
+    let terms = guard.genesis.get_claim_terms();
+    let expected = build_repay(&record.vault, claim_txid, claimant, terms);
     let transaction: Transaction = deserialize(&repay.transaction)?;
     ensure!(transaction.to_protocol() == expected, "it is not the presigned transaction");
-    let spent = [
-        TxOut::to_key(record.vault.key, record.vault.amount),
-        TxOut::to_key(claimant.claim_key, Amount::ZERO),
-    ];
-    Ok(tovana_base::verify_scripts(&transaction, &spent.map(|output| output.to_bitcoin()))?)
+    let mut spent = vec![TxOut::to_key(record.vault.key, record.vault.amount).to_bitcoin()];
+    spent.resize(
+        expected.inputs.len(),
+        TxOut::to_key(claimant.claim_key, Amount::ZERO).to_bitcoin(),
+    );
+    Ok(tovana_base::verify_scripts(&transaction, &spent)?)
 }
 
 pub(super) async fn broadcast_overdue_repays(guard: Guard) -> anyhow::Result<()> {
-    let parameters = &guard.genesis.parameters;
-    let grace_blocks = parameters.select_timeout;
+    let grace_blocks = guard.genesis.parameters.select_timeout;
     loop {
         let (tip, settled) = (guard.base.get_tip_height(), guard.settlement.get_view());
         let (mut overdue, mut finished) = (Vec::new(), Vec::new());
@@ -145,13 +145,12 @@ pub(super) async fn broadcast_overdue_repays(guard: Guard) -> anyhow::Result<()>
             let [vault, connector] = [VAULT_INPUT_INDEX, CONNECTOR_INPUT_INDEX]
                 .map(|index| repay.input[index].previous_output);
             let spend = guard.base.get_spend(&vault)?.or(guard.base.get_spend(&connector)?);
-            let claim_age = guard
-                .base
-                .get_confirmation(&connector.txid)?
-                .map(|claim| tip.count_blocks_since(claim.position.height));
+            let timelocked = repay.input.last().context("a shared Repay has no input")?;
+            let age_blocks = (guard.base.get_confirmation(&timelocked.previous_output.txid)?)
+                .map(|parent| tip.count_blocks_since(parent.position.height));
             if spend.is_some_and(|spend| spend.is_final) {
                 finished.push(key);
-            } else if claim_age >= Some(parameters.claim_timeout + grace_blocks)
+            } else if age_blocks >= Some(timelocked.sequence.0 + grace_blocks)
                 && settled.get_claim_verdict(&claim_root, vault_index) == Some(true)
             {
                 overdue.push(wrap_repay(Class::Routine, repay));

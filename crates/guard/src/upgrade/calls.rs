@@ -244,14 +244,14 @@ async fn presign_sweeps(
 ) -> anyhow::Result<Response> {
     let authorize = run_step(guard.clone(), sender, call.request, |_, participant, _, request| {
         participant.authorize_presigning(&request)?;
-        Ok((request, participant.get_attempt()?.plan.terms.era_parameters.program_root))
+        Ok((request, participant.get_attempt()?.plan.terms.era_parameters))
     });
-    let (request, program_root) = authorize.await?;
+    let (request, era_parameters) = authorize.await?;
     let job = move |guard: &Guard| {
         check_cosigning_allowed(guard)?;
         let signer = guard.get_signer().context("it does not sign vaults now")?;
         let (response, record) =
-            signer.handle_request(&NextEra { guard, program_root }, sender, request);
+            signer.handle_request(&NextEra { guard, era_parameters }, sender, request);
         record.map(|record| guard.graphs.write_record(&record)).transpose()?;
         Ok(response)
     };

@@ -183,8 +183,8 @@ impl Session<'_> {
         let last_unusable = VaultIndex(plan.terms.first_vault_index.0.saturating_sub(1));
         let floor =
             Reservation::sign(&guard.network_id, &guard.keys.identity, address, last_unusable, 1);
-        let mut coordinator =
-            Coordinator::new(build_config(guard), address).with_highest_reservation(floor);
+        let config = build_config(guard).to_upgraded(plan.terms.era_parameters.get_era());
+        let mut coordinator = Coordinator::new(config, address).with_highest_reservation(floor);
         let (operators, watchers): (Vec<_>, _) =
             plan.signers.iter().cloned().partition(|it| it.role == Role::Operator);
         let roster = Roster {

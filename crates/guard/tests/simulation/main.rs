@@ -5,6 +5,7 @@ mod adversary;
 mod checker;
 mod network;
 mod outages;
+mod staged_claims;
 mod watcher;
 
 use rand::{RngExt, SeedableRng};
@@ -52,6 +53,7 @@ fn no_vault_or_game_is_lost_and_fees_stay_bounded() {
         "Dismiss",
         "Disprove",
         "flood of Claims",
+        "staged chain",
         "fork of the head",
         "withdrawn bid",
         "bought block",

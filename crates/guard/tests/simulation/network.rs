@@ -76,10 +76,10 @@ impl Network {
             upgrade: None,
         };
         let mut ledger = Tree::default();
-        let network_id = write_genesis_state(&mut ledger, &genesis, &[]).unwrap().network_id;
+        write_genesis_state(&mut ledger, &genesis, &[]).unwrap();
         Self {
             chain,
-            config: Config { network_id, parameters: genesis.parameters.clone() },
+            config: Config::from_genesis(&genesis),
             genesis_state: State::from_genesis(&genesis, ledger),
             genesis,
             archive: Arc::new(BlockArchive { blocks: RwLock::default(), finality_key }),
@@ -151,7 +151,8 @@ impl Network {
             channel_root,
             claim_root: claimant.claim_root,
         };
-        let (Config { network_id, parameters }, identity) = (&self.config, &challenger.identity);
+        let (Config { network_id, parameters, .. }, identity) =
+            (&self.config, &challenger.identity);
         let offer =
             Offer::new(network_id, parameters, statement, claimant.claim_key, identity, seed);
         let amount = self.get_root_amount();

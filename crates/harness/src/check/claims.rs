@@ -5,8 +5,9 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::{OutPoint, Txid};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_protocol::base::{self, MAX_BLOCK_TRANSACTIONS, Tag};
-use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
-use tovana_protocol::{Amount, BaseHeight, VaultIndex};
+use tovana_protocol::graph::padding::iterate_paddings;
+use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTerms};
+use tovana_protocol::{Amount, BaseHeight, Genesis, VaultIndex};
 
 use super::base_rules::sum_values;
 use super::{AuditedRun, Chain, ChainTransaction, Report};
@@ -30,7 +31,23 @@ pub struct Claim {
     pub height: BaseHeight,
     pub claim_root: base::OutPoint,
     pub vault_index: VaultIndex,
+    /// The height of its last Padding, if it has all of them.
+    pub completion_height: Option<BaseHeight>,
     pub outcome: ClaimOutcome,
+}
+
+impl Claim {
+    /// Returns the first height at which its Repay is valid, or `None` if its timeout has not
+    /// started. For an earlier era's vault, that is the earliest that any era allows.
+    pub fn find_repay_height(&self, genesis: &Genesis) -> Option<BaseHeight> {
+        let find_height = |terms: ClaimTerms| {
+            let start_height = if terms.is_padded { self.completion_height? } else { self.height };
+            Some(start_height.add_blocks(terms.timeout))
+        };
+        let is_old = self.vault_index < genesis.get_first_vault_index();
+        let original_height = is_old.then(|| find_height(genesis.to_original().get_claim_terms()));
+        find_height(genesis.get_claim_terms()).into_iter().chain(original_height.flatten()).min()
+    }
 }
 
 /// One vault of a Repay or a Release.
@@ -53,24 +70,35 @@ struct VaultOutput {
 
 pub fn list_claims(chain: &Chain) -> Vec<Claim> {
     let vaults = list_vaults(chain);
-    let build_claim = |&ChainTransaction { txid, height, ref tag, .. }: &ChainTransaction| {
-        let &Some(Tag::Claim { claim_root, vault_index }) = tag else { return None };
-        let outcome = match chain.get_spender(&OutPoint::new(txid, CLAIM_CONNECTOR_VOUT)) {
-            None => ClaimOutcome::Open,
-            Some(spender)
-                if spender
-                    .transaction
-                    .input
-                    .iter()
-                    .any(|input| vaults.contains_key(&input.previous_output)) =>
-            {
-                ClaimOutcome::Repaid { txid: spender.txid }
-            }
-            Some(spender) => ClaimOutcome::Defeated { txid: spender.txid, height: spender.height },
+    let build_claim =
+        |entry @ &ChainTransaction { txid, height, ref tag, .. }: &ChainTransaction| {
+            let &Some(Tag::Claim { claim_root, vault_index }) = tag else { return None };
+            let outcome = match chain.get_spender(&OutPoint::new(txid, CLAIM_CONNECTOR_VOUT)) {
+                None => ClaimOutcome::Open,
+                Some(spender)
+                    if spender
+                        .transaction
+                        .input
+                        .iter()
+                        .any(|input| vaults.contains_key(&input.previous_output)) =>
+                {
+                    ClaimOutcome::Repaid { txid: spender.txid }
+                }
+                Some(spender) => {
+                    ClaimOutcome::Defeated { txid: spender.txid, height: spender.height }
+                }
+            };
+            let completion_height = find_completion_height(chain, entry);
+            Some(Claim { txid, height, claim_root, vault_index, completion_height, outcome })
         };
-        Some(Claim { txid, height, claim_root, vault_index, outcome })
-    };
     chain.list_transactions().iter().filter_map(build_claim).collect()
+}
+
+fn find_completion_height(chain: &Chain, claim: &ChainTransaction) -> Option<BaseHeight> {
+    let claim_key = claim.transaction.output.first()?.to_protocol().get_key()?;
+    iterate_paddings(claim.txid.to_protocol(), claim_key).try_fold(claim.height, |_, (txid, _)| {
+        Some(chain.get_transaction(&txid.to_bitcoin())?.height)
+    })
 }
 
 /// In chain order.
@@ -107,7 +135,7 @@ pub(super) fn check_claims(
     let is_repaid = |claim: &&Claim| matches!(claim.outcome, ClaimOutcome::Repaid { .. });
     report.true_claim_count = Some(true_claims.len());
     report.true_claims_repaid = Some(true_claims.iter().filter(is_repaid).count());
-    let claim_timeout = run.get_parameters().claim_timeout;
+    let genesis = &run.network.genesis;
     let mut vault_outpoints = VaultOutpoints::new();
     for vault in run.evidence.deposits.iter().flat_map(|deposit| &deposit.vaults) {
         vault_outpoints.entry(vault.index).or_default().push(vault.outpoint.to_bitcoin());
@@ -120,25 +148,31 @@ pub(super) fn check_claims(
     let honest_roots: HashSet<_> = honest_members.map(|member| member.claim_root).collect();
     let (vaultless, others): (Vec<Claim>, Vec<Claim>) = false_claims.iter().partition(|claim| {
         claim.outcome == ClaimOutcome::Open
-            && !has_exposed_vault(run.chain, claim, claim_timeout, vault_indexes, &vault_outpoints)
+            && !has_exposed_vault(
+                run.chain,
+                claim,
+                claim.find_repay_height(genesis),
+                vault_indexes,
+                &vault_outpoints,
+            )
             && !honest_roots.contains(&claim.claim_root)
     });
     report.add_measurement("vaultless_claim_count", vaultless.len());
-    measure_false_claims(run.chain, &others, claim_timeout, report);
+    measure_false_claims(run.chain, &others, genesis, report);
     false_claims
 }
 
-/// Whether a Repay of `claim` could spend a vault once `claim_timeout` has passed. A registered
+/// Whether a Repay of `claim` could spend a vault from `repay_height` on. A registered
 /// index that is missing from `vault_outpoints` counts as unspent. Other checks validate the spend.
 fn has_exposed_vault(
     chain: &Chain,
     claim: &Claim,
-    claim_timeout: u32,
+    repay_height: Option<BaseHeight>,
     vault_indexes: &HashSet<VaultIndex>,
     vault_outpoints: &VaultOutpoints,
 ) -> bool {
-    let repay_height = claim.height.add_blocks(claim_timeout);
-    let is_exposed = |vault| chain.get_spender(vault).is_none_or(|it| it.height >= repay_height);
+    let is_late = |height| repay_height.is_some_and(|repay_height| height >= repay_height);
+    let is_exposed = |vault| chain.get_spender(vault).is_none_or(|it| is_late(it.height));
     vault_indexes.contains(&claim.vault_index)
         && vault_outpoints.get(&claim.vault_index).is_none_or(|it| it.iter().any(is_exposed))
 }
@@ -170,7 +204,6 @@ fn is_complete_sweep(chain: &Chain, entry: &ChainTransaction) -> bool {
 
 pub(super) fn check_vault_spends(run: &AuditedRun, report: &mut Report) {
     let (chain, genesis) = (run.chain, &run.network.genesis);
-    let original_timeout = genesis.to_original().parameters.claim_timeout;
     let claims: HashMap<_, _> =
         list_claims(chain).into_iter().map(|claim| (claim.txid, claim)).collect();
     // The replay checks the payee of a Release.
@@ -189,13 +222,11 @@ pub(super) fn check_vault_spends(run: &AuditedRun, report: &mut Report) {
         };
         let claim =
             transaction.input.iter().find_map(|input| claims.get(&input.previous_output.txid));
-        let is_old = claim.is_some_and(|claim| claim.vault_index < genesis.get_first_vault_index());
-        let claim_timeout =
-            if is_old { original_timeout } else { genesis.parameters.claim_timeout };
+        let repay_height = claim.and_then(|claim| claim.find_repay_height(genesis));
         report.require(
-            claim.is_some_and(|claim| height.count_blocks_since(claim.height) >= claim_timeout),
+            repay_height.is_some_and(|repay_height| *height >= repay_height),
             format_args!(
-                "P3: {txid} spends vault {outpoint} without a Claim of age {claim_timeout}"
+                "P3: {txid} spends vault {outpoint} without a Claim whose timeout has ended"
             ),
         );
         let released = sum_values(&transaction.output);
@@ -235,16 +266,18 @@ pub(super) fn check_solvency(&AuditedRun { chain, ledger, .. }: &AuditedRun, rep
     );
 }
 
-fn measure_false_claims(chain: &Chain, claims: &[Claim], claim_timeout: u32, report: &mut Report) {
+fn measure_false_claims(chain: &Chain, claims: &[Claim], genesis: &Genesis, report: &mut Report) {
     let mut defeat_heights = Vec::new();
-    for Claim { txid, height, outcome, .. } in claims {
+    for claim @ Claim { txid, outcome, .. } in claims {
         match outcome {
             ClaimOutcome::Defeated { height, .. } => defeat_heights.push(*height),
             ClaimOutcome::Repaid { .. } => {
                 report.add_violation(format!("P3: false claim {txid} was repaid"))
             }
             ClaimOutcome::Open => report.require(
-                chain.get_tip_height() < height.add_blocks(claim_timeout),
+                claim
+                    .find_repay_height(genesis)
+                    .is_none_or(|height| chain.get_tip_height() < height),
                 format_args!("P3: false claim {txid} outlived its timeout"),
             ),
         }
@@ -270,12 +303,14 @@ mod tests {
 
     #[test]
     fn vault_is_exposed_unless_it_was_spent_before_the_claim_timeout() {
-        let (txid, vault_index, claim_timeout) = (Txid::all_zeros(), VaultIndex(73), 1_000);
+        let (txid, vault_index) = (Txid::all_zeros(), VaultIndex(73));
+        let repay_height = Some(BaseHeight(1_090));
         let claim = Claim {
             txid,
             height: BaseHeight(90),
             claim_root: OutPoint::null().to_protocol(),
             vault_index,
+            completion_height: None,
             outcome: ClaimOutcome::Open,
         };
         let (spent, unspent) = (OutPoint::new(txid, 0), OutPoint::new(txid, 1));
@@ -298,7 +333,7 @@ mod tests {
             let indexes = HashSet::from([vault_index]);
             let outpoints = VaultOutpoints::from_iter(outpoints.map(|it| (vault_index, it)));
             assert_eq!(
-                has_exposed_vault(&chain, &claim, claim_timeout, &indexes, &outpoints),
+                has_exposed_vault(&chain, &claim, repay_height, &indexes, &outpoints),
                 expected,
                 "spend_height {spend_height}, outpoints {outpoints:?}"
             );

@@ -13,7 +13,7 @@ use tovana_dispute::graph::{SOLE_ANCHOR_VOUT, assert, challenge, forfeit};
 use tovana_dispute::{ChainError, FinalizedChain, Inclusion, Outcome, Transcript};
 use tovana_protocol::base::{self, Tag};
 use tovana_protocol::graph::FAN_OUT_ANCHOR_VOUT;
-use tovana_protocol::{BaseHeight, Parameters};
+use tovana_protocol::{BaseHeight, Genesis, Parameters};
 
 use super::{AuditedRun, Chain, ChainTransaction, Claim, ClaimOutcome, Report};
 
@@ -26,7 +26,7 @@ pub struct Game {
 /// The honest moves of all games.
 struct Defence<'a> {
     chain: &'a Chain,
-    parameters: &'a Parameters,
+    genesis: &'a Genesis,
     /// The moves and their fee children.
     txids: BTreeSet<bitcoin::Txid>,
     /// The least margin of each kind of move.
@@ -68,9 +68,8 @@ pub(super) fn check_games(
     false_claims: &[Claim],
     report: &mut Report,
 ) -> anyhow::Result<()> {
-    let (chain, parameters, games) = (run.chain, run.get_parameters(), read_games(run.chain)?);
-    let mut defence =
-        Defence { chain, parameters, txids: BTreeSet::new(), margins: HashMap::new() };
+    let (chain, genesis, games) = (run.chain, &run.network.genesis, read_games(run.chain)?);
+    let mut defence = Defence { chain, genesis, txids: BTreeSet::new(), margins: HashMap::new() };
     for Game { claim_root, transcript } in &games {
         let claims: Vec<_> =
             false_claims.iter().filter(|it| it.claim_root == *claim_root).collect();
@@ -126,7 +125,7 @@ impl Defence<'_> {
         guilty_height: BaseHeight,
         claims: &[&Claim],
     ) {
-        let Parameters { challenge_window, select_timeout, .. } = *self.parameters;
+        let Parameters { challenge_window, select_timeout, .. } = self.genesis.parameters;
         self.add_transaction(transcript.challenge, challenge::ANCHOR_VOUT);
         self.add_margin(
             "challenge",
@@ -158,11 +157,9 @@ impl Defence<'_> {
             && *root == forfeit
         {
             self.add_transaction(*reject, tovana_bridge::REJECT_ANCHOR_VOUT);
-            self.add_margin(
-                "reject",
-                *reject,
-                claim.height.add_blocks(self.parameters.claim_timeout),
-            );
+            if let Some(repay_height) = claim.find_repay_height(self.genesis) {
+                self.add_margin("reject", *reject, repay_height);
+            }
             nodes.iter().for_each(|node| self.add_transaction(*node, FAN_OUT_ANCHOR_VOUT));
         }
     }
@@ -174,7 +171,7 @@ impl Defence<'_> {
         if let Some(Outcome::Dismissed(dismiss)) = transcript.outcome {
             self.add_transaction(dismiss, SOLE_ANCHOR_VOUT);
             let forfeit_height =
-                transcript.challenge.height.add_blocks(self.parameters.game_timeout);
+                transcript.challenge.height.add_blocks(self.genesis.parameters.game_timeout);
             self.add_margin("dismiss", dismiss, forfeit_height);
         }
     }

@@ -102,6 +102,7 @@ pub(super) fn replay_ledger(
     readings.report_mismatches(&audited, report);
     audited.repayment_blocks.sort_unstable();
     report.repayment_p99_blocks = get_percentile(&audited.repayment_blocks, 99);
+    report.repayment_max_blocks = audited.repayment_blocks.last().copied();
     Ok((build_final_state(run.evidence, audited, fork_index, displaced_segments), true_claims))
 }
 

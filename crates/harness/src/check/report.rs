@@ -100,6 +100,7 @@ pub struct Report {
     pub false_claims_defeated: Option<usize>,
     pub released_vault_count: Option<usize>,
     pub repayment_p99_blocks: Option<u32>,
+    pub repayment_max_blocks: Option<u32>,
 
     pub dispute_transaction_count: Option<usize>,
     pub watcher_fee_total: Option<u64>,

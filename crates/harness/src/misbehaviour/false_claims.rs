@@ -29,6 +29,16 @@ impl PeerRequest for FileFalseClaims {
     type Response = ();
 }
 
+/// Files a Claim on each index with only that many Paddings. [`FileFalseClaims`] completes it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct StageFalseClaims(pub Vec<(VaultIndex, u8)>);
+
+impl PeerRequest for StageFalseClaims {
+    const NAME: &str = "stage-false-claims";
+    const ALLOWS_STRANGERS: bool = true;
+    type Response = ();
+}
+
 /// Claims this many of the last indexes of the claim tree, which have no vault.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct FileVaultlessClaims(pub u32);
@@ -103,12 +113,15 @@ fn add_liar(
     node.add_service(Service::from_routes("false-claims", routes));
     let routes =
         peer::route(node.get_context(), async |context: Context, _, FileVaultlessClaims(count)| {
-            let broadcasts =
-                tokio::task::block_in_place(|| build_vaultless_claims(&context, count))?;
-            context.broadcaster.submit(broadcasts).await;
-            Ok(())
+            let indexes = VAULT_INDEX_COUNT.saturating_sub(count)..VAULT_INDEX_COUNT;
+            submit_chains(&context, indexes.map(|index| (VaultIndex(index), 0)).collect()).await
         });
     node.add_service(Service::from_routes("vaultless-claims", routes));
+    let routes =
+        peer::route(node.get_context(), async |context: Context, _, StageFalseClaims(chains)| {
+            submit_chains(&context, chains).await
+        });
+    node.add_service(Service::from_routes("staged-claims", routes));
     Ok(node)
 }
 
@@ -121,13 +134,17 @@ fn build_broadcasts(context: &Context, vaults: &[Vault]) -> anyhow::Result<Vec<B
     Ok(batch.into_broadcasts())
 }
 
-fn build_vaultless_claims(context: &Context, count: u32) -> anyhow::Result<Vec<Broadcast>> {
+async fn submit_chains(context: &Context, chains: Vec<(VaultIndex, u8)>) -> anyhow::Result<()> {
     let member = find_own_member(context)?;
     let mut batch = ClaimBatch::new(context, &member);
-    for index in (VAULT_INDEX_COUNT.saturating_sub(count)..VAULT_INDEX_COUNT).map(VaultIndex) {
-        batch.add_bare_claim(index).with_context(|| format!("cannot claim index {index}"))?;
-    }
-    Ok(batch.into_broadcasts())
+    tokio::task::block_in_place(|| {
+        chains.into_iter().try_for_each(|(index, padding_count)| {
+            (batch.add_chain(index, padding_count))
+                .with_context(|| format!("cannot claim index {index}"))
+        })
+    })?;
+    context.broadcaster.submit(batch.into_broadcasts()).await;
+    Ok(())
 }
 
 fn find_own_member(context: &Context) -> anyhow::Result<Member> {

@@ -22,7 +22,7 @@ use super::disputes::{
 };
 use super::{Options, Run};
 use crate::check::Report;
-use crate::devnet::NodeId;
+use crate::devnet::{DevnetConfig, NodeId};
 use crate::misbehaviour::forged_checkpoint::{ForgeCheckpoint, ReadSettledLedger};
 
 /// The operator that posts the forged checkpoint.
@@ -31,15 +31,7 @@ const VAULT_AMOUNT: Amount = Amount(5_000_000);
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
-    let mut config = options.build_bridge_config();
-    let operators: Vec<_> = (0..options.operator_count).map(NodeId::Operator).collect();
-    // Every node stores every Assert, so only one operator in eight plays all 36 stages.
-    let describe_misbehaviour = |index: usize| match index % 8 {
-        0 => "colluding".to_owned(),
-        remainder => format!("colluding:{}", remainder - 1),
-    };
-    config.misbehaviours.extend(operators.iter().copied().zip((0..).map(describe_misbehaviour)));
-
+    let (config, operators) = build_config(options);
     let mut report = Run::execute(options, config, async |run| {
         run.set_block_interval(200).await?;
         // No account deposits twice, so every depositor has the same balance.
@@ -68,6 +60,19 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     .await?;
     require_defeat(&mut report, operators.len(), operators.len());
     Ok(report)
+}
+
+/// Also returns the operators, all of which collude.
+pub(super) fn build_config(options: &Options) -> (DevnetConfig, Vec<NodeId>) {
+    let mut config = options.build_bridge_config();
+    let operators: Vec<_> = (0..options.operator_count).map(NodeId::Operator).collect();
+    // Every node stores every Assert, so only one operator in eight plays all 36 stages.
+    let describe_misbehaviour = |index: usize| match index % 8 {
+        0 => "colluding".to_owned(),
+        remainder => format!("colluding:{}", remainder - 1),
+    };
+    config.misbehaviours.extend(operators.iter().copied().zip((0..).map(describe_misbehaviour)));
+    (config, operators)
 }
 
 /// Returns once settlement has executed the forged block, and checks that it changed nothing.

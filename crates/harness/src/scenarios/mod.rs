@@ -23,6 +23,7 @@ mod remittance;
 mod resource_exhaustion;
 mod rotation;
 mod run;
+mod staged_claims;
 pub mod steps;
 mod total_outage;
 pub mod upgrade;
@@ -67,6 +68,7 @@ scenarios! {
     "false-claim" => false_claim::run_scenario,
     "colluding-quorum" => colluding_quorum::run_scenario,
     "frivolous-challenge" => frivolous_challenge::run_scenario,
+    "staged-claims" => staged_claims::run_scenario,
     "resource-exhaustion" => resource_exhaustion::run_scenario,
     "challenge-flood" => challenge_flood::run_scenario,
     "challenge-flood-scattered" => challenge_flood::run_scattered_scenario,

@@ -4,10 +4,11 @@ use alloc::vec::Vec;
 
 use tovana_protocol::base::Transaction;
 use tovana_protocol::graph::release::build_payment;
-use tovana_protocol::graph::repay::{CONNECTOR_INPUT_INDEX, build_repay};
+use tovana_protocol::graph::repay::{CONNECTOR_INPUT_INDEX, ClaimTerms, build_repay};
 use tovana_protocol::{Address, Amount, MAX_REDEEM_VAULTS, Member, Vault, VaultIndex};
 use tovana_state::Store;
 
+use crate::schedule::get_active_era;
 use crate::storage::{
     ASSIGNMENTS, MEMBERS, OPEN_CLAIMS, TOTALS, VAULT_LISTS, VAULT_OUTPUTS, VAULTS,
 };
@@ -151,14 +152,19 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     fn authenticate_repay(&self, vault: &Vault, spender: &Transaction) -> Option<ClaimRecord> {
         let claim_txid = spender.inputs.get(CONNECTOR_INPUT_INDEX)?.previous_output.txid;
         let claim = OPEN_CLAIMS.get(self.store, &claim_txid)?;
-        let payout_key = self.store.get_member(&claim.claimant)?.member.payout_key;
-        // A vault of an earlier era was presigned with that era's `claim_timeout`.
-        let claim_timeout = match vault.index < self.store.get_first_vault_index() {
-            true => spender.inputs[CONNECTOR_INPUT_INDEX].sequence,
-            false => self.config.parameters.claim_timeout,
+        let claimant = self.store.get_member(&claim.claimant)?.member;
+        let era = get_active_era(self.store, self.config, self.store.get_imported_height().next());
+        let current = ClaimTerms::new(era, &self.config.parameters);
+        // A vault of an earlier era was presigned with that era's terms.
+        let terms = match vault.index < self.store.get_first_vault_index() {
+            true => {
+                ClaimTerms::from_repay(spender).filter(|it| current.is_padded || !it.is_padded)?
+            }
+            false => current,
         };
-        let repay = build_repay(vault, claim_txid, payout_key, claim_timeout);
-        (claim.vault_index == vault.index && *spender == repay).then_some(claim)
+        (claim.vault_index == vault.index
+            && *spender == build_repay(vault, claim_txid, &claimant, terms))
+        .then_some(claim)
     }
 
     /// Whether `spender` is the Repay of `assignee`, or else a Release: its output at `input_index`

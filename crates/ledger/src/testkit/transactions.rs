@@ -11,7 +11,7 @@ use tovana_protocol::base::{
 };
 use tovana_protocol::graph::VERDICT_VOUT;
 use tovana_protocol::graph::release::build_release;
-use tovana_protocol::graph::repay::build_repay;
+use tovana_protocol::graph::repay::{ClaimTerms, build_repay};
 use tovana_protocol::{
     Action, Address, Amount, Application, BaseHeight, BatchStatement, Connector, DepositPurpose,
     Digest, Equivocation, FormatVersion, Member, Operation, Payment, PaymentIdentity, PaymentKind,
@@ -21,6 +21,7 @@ use tovana_protocol::{
 
 use super::{Actor, TestNetwork};
 use crate::Queries;
+use crate::schedule::get_active_era;
 
 impl TestNetwork {
     /// Returns a transaction that spends `outpoints`, and then a fresh input, into `outputs`.
@@ -131,8 +132,9 @@ impl TestNetwork {
 
     pub fn build_repay(&self, claimant: Actor, vault: &Vault) -> Transaction {
         let claim_txid = self.build_claim(claimant, vault.index).compute_txid();
-        let payout_key = self.get_keys(claimant).payout_key;
-        build_repay(vault, claim_txid, payout_key, self.config.parameters.claim_timeout)
+        let era = get_active_era(&self.state, &self.config, self.get_height().next());
+        let terms = ClaimTerms::new(era, &self.config.parameters);
+        build_repay(vault, claim_txid, &self.get_keys(claimant), terms)
     }
 
     pub fn build_release(&self, assignee: Actor, vaults: &[Vault]) -> Transaction {

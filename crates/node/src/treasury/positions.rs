@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_ledger::{Config, MemberRecord, MemberStatus, Queries, VaultRecord, VaultStatus};
 use tovana_protocol::base::{OutPoint, Txid};
+use tovana_protocol::graph::ClaimTerms;
 use tovana_protocol::{Address, Amount, BaseHeight, DepositPurpose, Vault, VaultIndex};
 use tovana_state::Tree;
 
@@ -75,8 +76,9 @@ impl<'a> RepaymentForecast<'a> {
                     (Location::Assigned, claim_height, next_step)
                 }
             };
+        let timeout = ClaimTerms::new(self.config.rules.get_era(), parameters).timeout;
         Holding::new(location, vault.amount, next_step)
-            .with_due_height(claim_height.add_blocks(parameters.claim_timeout))
+            .with_due_height(claim_height.add_blocks(timeout))
     }
 
     /// Returns when the last of `vaults` is repaid, and `earliest` at least.

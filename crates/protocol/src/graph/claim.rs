@@ -11,6 +11,7 @@ use crate::base::{OutPoint, SEQUENCE_FINAL, Tag, Transaction, TxIn, TxOut};
 use crate::{Amount, VaultIndex};
 
 pub const CLAIM_CONNECTOR_VOUT: u32 = 0;
+/// From era 3 on, the first Padding spends it. A fee child on it would make the Repay invalid.
 pub const CLAIM_ANCHOR_VOUT: u32 = 1;
 
 pub type ClaimTree = FanOutTree;

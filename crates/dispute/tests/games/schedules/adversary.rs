@@ -10,7 +10,7 @@ use tovana_simulation::{Coverage, Random};
 
 use super::chain::{Entry, ModelChain};
 use super::miner::Miner;
-use crate::support::{Fixture, get_claim_tree, get_claimant_keys, sign_repay};
+use crate::support::{Fixture, compute_urgency, get_claim_tree, get_claimant_keys, sign_repay};
 
 pub trait Adversary {
     fn react_to_chain(
@@ -44,7 +44,13 @@ pub fn file_claims(
         }
         let reject = Reject::new(&tree, &reject_tree, vault_index);
         let reject_signature = reject.map(|reject| reject.presign(&key));
-        let claim = FalseClaim { txid, vault_index, height, reject_signature };
+        let claim = FalseClaim {
+            txid,
+            vault_index,
+            height,
+            urgency: compute_urgency(height),
+            reject_signature,
+        };
         miner.submit_hostile(sign_repay(&claim));
         claim
     };

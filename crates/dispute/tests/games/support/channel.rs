@@ -8,13 +8,15 @@ use tovana_circuit::{Asserter, Assertion, Player, Selection, StageId, Statement}
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{Acceptance, ChannelSeed, Confirmation, Offer, derive_labels};
 use tovana_dispute::testing::SetupMessages;
-use tovana_dispute::{Challenger, Claimant, FalseClaim, Rejecter, Selector};
+use tovana_dispute::{Challenger, Claimant, FalseClaim, Rejecter, Selector, Urgency};
 use tovana_keys::{Keys, ToBitcoin, ToProtocol};
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::game::Verdict;
 use tovana_protocol::graph::ClaimTree;
-use tovana_protocol::graph::repay::build_repay;
-use tovana_protocol::{Amount, BaseHeight, DepositPurpose, Digest, NetworkId, Parameters, Vault};
+use tovana_protocol::graph::repay::{ClaimTerms, build_repay};
+use tovana_protocol::{
+    Amount, BaseHeight, DepositPurpose, Digest, Era, Member, NetworkId, Parameters, Role, Vault,
+};
 
 pub static PARAMETERS: LazyLock<Parameters> = LazyLock::new(Parameters::default);
 
@@ -46,6 +48,11 @@ pub fn build_ledger() -> Ledger {
     Ledger::new(build_genesis_block(outputs.collect()))
 }
 
+/// Returns the urgency of a Claim at `height` whose Repay needs no Padding.
+pub fn compute_urgency(height: BaseHeight) -> Urgency {
+    Urgency { repay_height: Some(height.add_blocks(PARAMETERS.claim_timeout)), chain_length: 1 }
+}
+
 pub fn sign_repay(claim: &FalseClaim) -> bitcoin::Transaction {
     let keys = get_claimant_keys();
     let key = keys.claim.get_output_key();
@@ -57,7 +64,10 @@ pub fn sign_repay(claim: &FalseClaim) -> bitcoin::Transaction {
         recipient: keys.get_address(),
         purpose: DepositPurpose::Balance,
     };
-    let mut repay = build_repay(&vault, claim.txid, key, PARAMETERS.claim_timeout).to_bitcoin();
+    let claimant =
+        Member { payout_key: key, ..keys.build_member(Role::Operator, get_claim_tree().root) };
+    let terms = ClaimTerms::new(Era::One, &PARAMETERS);
+    let mut repay = build_repay(&vault, claim.txid, &claimant, terms).to_bitcoin();
     let spent = vec![TxOut::to_key(key, Amount::ZERO).to_bitcoin(); 2];
     (0..2).for_each(|input_index| keys.claim.sign_input(&mut repay, input_index, &spent));
     repay
@@ -156,6 +166,6 @@ impl Fixture {
 
     pub fn build_rejecter(&self) -> Rejecter {
         let (reject_tree, key) = (self.graph.build_reject_tree(), self.seed.derive_key());
-        Rejecter::new(get_claim_tree(), reject_tree, key, PARAMETERS.claim_timeout)
+        Rejecter::new(get_claim_tree(), reject_tree, key)
     }
 }

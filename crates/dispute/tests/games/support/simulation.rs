@@ -183,10 +183,12 @@ impl Simulation {
         self.ledger.mine_blocks(indexes.len() as u32 / 100);
         self.finalize_mempool();
         let reject_tree = fixture.graph.build_reject_tree();
+        let get_height = |txid| BaseHeight(self.ledger.get_confirmation_height(&txid).unwrap());
         let build_claim = |(vault_index, txid): (_, bitcoin::Txid)| FalseClaim {
             txid: txid.to_protocol(),
             vault_index,
-            height: BaseHeight(self.ledger.get_confirmation_height(&txid).unwrap()),
+            height: get_height(txid),
+            urgency: super::compute_urgency(get_height(txid)),
             reject_signature: Reject::new(&tree, &reject_tree, vault_index)
                 .map(|it| it.presign(&key)),
         };

@@ -2,12 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tovana_ledger::{Queries, VaultRecord};
+use tovana_ledger::{Config, Queries, VaultRecord};
+use tovana_protocol::graph::ClaimTerms;
 use tovana_protocol::graph::release::MAX_RELEASE_VAULTS;
 use tovana_protocol::{Address, BaseHeight, Digest, Vault, VaultIndex};
 
 use super::policy::{MAX_SIGNER_SETS, ReleaseProposal};
 use super::presence::Availability;
+
+/// From era 3 on, a vault waits this long after its Redeem for a signer that is lastingly absent.
+/// With the default timeout, its Repay is then valid within 4,500 blocks of the Redeem.
+const MAX_ABSENCE_BLOCKS: u32 = 120;
 
 /// What the base chain, up to its tip, has spent.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +39,8 @@ struct Entry {
     /// The earliest height at which it could have settled without attestations. Waiting until then
     /// for a Release delays no Claim beyond a network that has neither.
     claim_height: BaseHeight,
+    /// It replaces `claim_height` while a signer is lastingly absent.
+    absence_claim_height: BaseHeight,
     /// The tip at which one of its signers last failed a session.
     failure_height: Option<BaseHeight>,
     is_submitted: bool,
@@ -54,15 +61,21 @@ impl ReleasePlanner {
     /// The assignment of `vault` has settled in `ledger`, which is that of `settled_height`.
     pub fn add_vault(&mut self, ledger: &impl Queries, vault: Vault, settled_height: BaseHeight) {
         let Some(VaultRecord { signer_set, .. }) = ledger.get_vault(vault.index) else { return };
-        let claim_height = ledger.get_assignment_height(vault.index).map_or(settled_height, |it| {
-            it.add_blocks(ledger.get_config().parameters.availability_window)
-        });
+        let Config { rules, parameters, .. } = ledger.get_config();
+        let window = parameters.availability_window;
+        // Without Paddings, a Claim locks the capital for so long that waiting costs less.
+        let is_padded = ClaimTerms::new(rules.get_era(), &parameters).is_padded;
+        let absence_blocks = if is_padded { window.min(MAX_ABSENCE_BLOCKS) } else { window };
+        let assignment_height = ledger.get_assignment_height(vault.index);
+        let [claim_height, absence_claim_height] = [window, absence_blocks]
+            .map(|blocks| assignment_height.map_or(settled_height, |it| it.add_blocks(blocks)));
         let create_group =
             || Group { signers: ledger.get_signers(&signer_set), entries: BTreeMap::new() };
         let entry = Entry {
             vault,
             settled_height,
             claim_height,
+            absence_claim_height,
             failure_height: None,
             is_submitted: false,
         };
@@ -95,8 +108,11 @@ impl ReleasePlanner {
                     continue;
                 }
                 // A vault that settles after its `claim_height` still gets one attempt.
-                let is_late =
-                    tip >= entry.claim_height && (!is_ready || entry.failure_height.is_some());
+                let claim_height = match availability {
+                    Some(Availability::LastinglyAbsent) => entry.absence_claim_height,
+                    _ => entry.claim_height,
+                };
+                let is_late = tip >= claim_height && (!is_ready || entry.failure_height.is_some());
                 if is_late || spend.is_some() || availability == Some(Availability::Refusing) {
                     due_indexes.push(*index);
                 } else if is_ready

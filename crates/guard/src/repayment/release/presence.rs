@@ -22,6 +22,8 @@ pub(super) enum Availability {
     Ready,
     /// It failed its last probe, and may return.
     Absent,
+    /// It has been absent for too long to be restarting.
+    LastinglyAbsent,
     /// It answers probes, but fails sessions.
     Refusing,
 }
@@ -65,6 +67,7 @@ impl SignerPresence {
     pub(super) fn get_availability(&self, signer: &Address, tip: BaseHeight) -> Availability {
         match self.0.get(signer) {
             Some(record) if tip < record.exclusion_end_height => Availability::Refusing,
+            Some(_) if self.has_lasting_fault(signer, tip) => Availability::LastinglyAbsent,
             Some(Record { absence_height: Some(_), .. }) => Availability::Absent,
             _ => Availability::Ready,
         }

@@ -58,7 +58,11 @@ pub(super) async fn probe_signers(guard: Guard) -> anyhow::Result<()> {
             let (signer, mut presence) = (record.member.address, guard.signer_presence.lock());
             if record.live_signer_set_count == 0 && !record.has_seat() {
                 presence.record_probe(signer, true, tip);
-            } else if round == 0 || presence.get_availability(&signer, tip) == Availability::Absent
+            } else if round == 0
+                || matches!(
+                    presence.get_availability(&signer, tip),
+                    Availability::Absent | Availability::LastinglyAbsent
+                )
             {
                 signers.push(signer);
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use tovana_base::{BLOCK_SLOT_COUNT, MAX_REORG_DEPTH};
-use tovana_bridge::{Reject, sign_branch, sign_claim, sign_repay};
+use tovana_bridge::{Reject, sign_branch, sign_claim, sign_paddings, sign_repay};
 use tovana_dispute::graph::Graph;
 use tovana_dispute::guarding::Event;
 use tovana_dispute::setup::{Acceptance, Offer};
@@ -14,7 +14,8 @@ use tovana_dispute::{ChannelPhase, FinalizedChain};
 use tovana_guard::dispute::AcceptedChannel;
 use tovana_guard::dispute::setup::{PendingChannel, SetupEvent};
 use tovana_keys::{Keys, ToProtocol};
-use tovana_protocol::base::OutPoint;
+use tovana_protocol::base::{OutPoint, Txid};
+use tovana_protocol::graph::padding::PADDING_COUNT;
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, FanOutTree};
 use tovana_protocol::{BaseHeight, Member, VaultIndex};
 use tovana_prover::Prover;
@@ -49,18 +50,10 @@ struct AnsweredOffer {
 impl FalseClaimant {
     /// A later claimant's game overlaps the first one's game, its Rejects or their deadline.
     pub fn new(network: &Network, member_index: usize, context: &mut Context) -> Self {
-        let parameters = &network.genesis.parameters;
+        let (parameters, terms) = (&network.genesis.parameters, network.genesis.get_claim_terms());
         let (delays, flood_counts) = match member_index {
             1 => ([0, 10, 100, 300], [0, 0, 0, 40, 600, 600, LARGE_FLOOD_CLAIM_COUNT]),
-            _ => (
-                [
-                    0,
-                    parameters.game_timeout,
-                    parameters.claim_timeout,
-                    parameters.claim_timeout + 300,
-                ],
-                [0; 7],
-            ),
+            _ => ([0, parameters.game_timeout, terms.timeout, terms.timeout + 300], [0; 7]),
         };
         let flood_count = context.choose_value(&flood_counts);
         context.coverage.record_case_if(flood_count > 0, "flood of Claims");
@@ -122,21 +115,39 @@ impl FalseClaimant {
         if height < start_height.add_blocks(self.claim_delay_blocks) {
             return;
         }
-        let claim_timeout = network.genesis.parameters.claim_timeout;
+        let terms = network.genesis.get_claim_terms();
         let is_first_call = !std::mem::replace(&mut self.has_claimed, true);
         for Deposit { vaults, graph } in deposits.iter().filter(|_| is_first_call) {
             let signers = &graph.proposal.signers;
             let signer = signers.iter().find(|it| it.get_claim_tree() == tree).unwrap();
             for vault in vaults {
-                context.targets.connectors.push(self.submit_claim(network, vault.index));
+                let connector = self.submit_claim(network, vault.index);
+                context.targets.connectors.push(connector);
+                if terms.is_padded {
+                    self.schedule_paddings(context, network, connector.txid);
+                }
                 let signature = graph.get_repay_signature(&signer.address, vault.index).unwrap();
-                let repay = sign_repay(vault, signer, claim_timeout, &signature, &self.keys.claim);
+                let repay = sign_repay(vault, signer, terms, &signature, &self.keys.claim);
                 context.outbox.insert(repay.unwrap(), self.keys.payout, height);
             }
         }
         let indexes: Vec<_> = self.flood_indexes.by_ref().take(BLOCK_SLOT_COUNT).collect();
         let connectors = indexes.into_iter().map(|it| self.submit_claim(network, VaultIndex(it)));
         context.targets.flood_connectors.extend(connectors);
+    }
+
+    /// Submits some Paddings at once, and the others up to the time of the first Rejects.
+    fn schedule_paddings(&self, context: &mut Context, network: &mut Network, claim_txid: Txid) {
+        let is_staged = context.choose_case(0.5, "staged chain");
+        let mut paddings = sign_paddings(claim_txid, &self.keys.claim);
+        let count =
+            if is_staged { context.random.random_range(0..PADDING_COUNT) } else { PADDING_COUNT };
+        for padding in paddings.by_ref().take(count.into()) {
+            network.chain.ledger.submit_transaction(padding).unwrap();
+        }
+        let delay_blocks = context.choose_value(&[1, network.genesis.parameters.game_timeout]);
+        let height = network.chain.get_height().add_blocks(delay_blocks);
+        paddings.for_each(|padding| context.outbox.insert(padding, self.keys.claim, height));
     }
 
     /// Returns the Claim's connector.
@@ -157,7 +168,7 @@ impl FalseClaimant {
         let (Some(process), tree) = (&mut watcher.process, self.member.get_claim_tree()) else {
             return;
         };
-        if network.chain.get_height().0 < network.genesis.parameters.claim_timeout
+        if network.chain.get_height().0 < network.genesis.get_claim_terms().timeout
             || !context.outbox.has_due_within(network, network.genesis.parameters.select_timeout)
         {
             return;

@@ -8,6 +8,7 @@ use tovana_broadcaster::testing::chain::{Chain, build_open_output, build_spend};
 use tovana_dispute::FinalizedChain;
 use tovana_keys::{BaseKey, ToProtocol};
 use tovana_protocol::BaseHeight;
+use tovana_protocol::graph::padding;
 use tovana_simulation::Random;
 
 use crate::network::Network;
@@ -33,7 +34,7 @@ fn get_timeout_blocks(input: &bitcoin::TxIn) -> u32 {
 }
 
 impl Outbox {
-    /// The last output under `anchor_key` pays the fee.
+    /// The last output under `anchor_key` pays the fee, unless it is the link of a Padding.
     pub fn insert(
         &mut self,
         transaction: Transaction,
@@ -105,7 +106,12 @@ impl Entry {
 
     fn submit_with_fee(&self, chain: &mut Chain) {
         let (script, outputs) = (self.anchor_key.build_script(), &self.transaction.output);
-        let vout = outputs.iter().rposition(|output| output.script_pubkey == script).unwrap();
+        let parent_txid = self.transaction.input[0].previous_output.txid.to_protocol();
+        let padding = padding::build_padding(parent_txid, self.anchor_key.get_output_key());
+        let vout = match padding.compute_txid() == self.txid.to_protocol() {
+            true => padding::ANCHOR_VOUT as usize,
+            false => outputs.iter().rposition(|output| output.script_pubkey == script).unwrap(),
+        };
         let best_rate = chain.ledger.get_fee_market().bands.first().map_or(0, |band| band.fee_rate);
         let coins = chain.take_coins(1);
         let mut child =

@@ -140,8 +140,7 @@ impl Process {
             let Some(height) = self.stores.settled.get_first_false_claim(&claim_tree.root) else {
                 continue;
             };
-            let create_monitor =
-                || ClaimantMonitor::new(network.config.clone(), claim_tree, height);
+            let create_monitor = || ClaimantMonitor::new(&network.genesis, claim_tree, height);
             let monitor = self.monitors.entry(claim_tree).or_insert_with(create_monitor);
             let event = self.fetch_answers.remove(&claim_tree).unwrap_or(Event::ViewChanged);
             monitor.process_event(&node, event).unwrap();
@@ -164,7 +163,7 @@ impl Process {
             }
         }
         let claim_count: usize =
-            self.monitors.values().map(ClaimantMonitor::count_open_claims).sum();
+            self.monitors.values().map(ClaimantMonitor::sum_unsent_weights).sum();
         broadcaster.events.push(FeeEvent::Forecast(claim_count as u64));
     }
 

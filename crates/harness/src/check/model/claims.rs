@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use tovana_chain::ToProtocol;
 use tovana_protocol::base::{OutPoint, OutputKey};
-use tovana_protocol::graph::repay::{CONNECTOR_INPUT_INDEX, build_repay};
+use tovana_protocol::graph::repay::{CONNECTOR_INPUT_INDEX, ClaimTerms, build_repay};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
 use tovana_protocol::{Address, BaseHeight, Vault, VaultIndex};
 
@@ -68,12 +68,14 @@ impl Model<'_> {
         let spender = spender.transaction.to_protocol();
         let connector = spender.inputs.get(CONNECTOR_INPUT_INDEX)?.previous_output;
         let &(claimant, index, _) = self.claims.open.get(&connector)?;
-        let payout_key = self.members.claimants[&claimant].member.payout_key;
-        let timeout = match self.is_of_earlier_era(vault.index) {
-            true => spender.inputs[CONNECTOR_INPUT_INDEX].sequence,
-            false => self.parameters.claim_timeout,
-        };
-        let repay = build_repay(vault, connector.txid, payout_key, timeout);
+        let era = self.schedule.get_active_era(self.era, self.height.next());
+        let mut terms = ClaimTerms::new(era, &self.parameters);
+        if self.is_of_earlier_era(vault.index) {
+            terms.is_padded &= spender.inputs.len() == 3;
+            terms.timeout = spender.inputs.last()?.sequence;
+        }
+        let repay =
+            build_repay(vault, connector.txid, &self.members.claimants[&claimant].member, terms);
         (index == vault.index && spender == repay).then(|| {
             self.claims.open.remove(&connector);
             claimant

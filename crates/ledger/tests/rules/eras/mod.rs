@@ -10,6 +10,7 @@ mod old_rosters;
 mod outages;
 mod payments;
 mod releases;
+mod repay_forms;
 mod rewards;
 mod seats;
 mod statements;

@@ -6,13 +6,13 @@ mod world;
 use std::convert::Infallible;
 
 use tovana_keys::{ToBitcoin, ToProtocol};
-use tovana_ledger::testkit::Actor;
+use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::graph::release::MAX_RELEASE_VAULTS;
-use tovana_protocol::{BaseHeight, Vault};
+use tovana_protocol::{Action, Amount, BaseHeight, Era, Parameters, Vault};
 
 use self::world::{COLLUDER, HONEST, WINDOW_BLOCKS, World, list_indexes};
 use super::planner::{Plan, ReleasePlanner};
-use super::presence::Availability::{self, Absent, Ready, Refusing};
+use super::presence::Availability::{self, Absent, LastinglyAbsent, Ready, Refusing};
 
 fn assign_two_vaults(assignee: Actor) -> (World, Vec<Vault>) {
     let mut world = World::new();
@@ -128,6 +128,31 @@ fn claim_waits_for_an_absent_signer_only_as_long_as_early_settlement_saved() {
     );
     assert_eq!(plan_step(&mut planner, &world, claim_height, Absent).claims, vaults);
     assert_eq!(plan_step(&mut planner, &world, claim_height, Ready), Plan::default());
+}
+
+#[test]
+fn claim_on_the_vault_of_a_lastingly_absent_signer_repays_within_4500_blocks_from_era_3_on() {
+    for (era, delay_blocks) in [(Era::Two, 720), (Era::Three, 120)] {
+        let mut network = TestNetwork::from_era(era, Parameters::default(), 2, 1);
+        network.fund_genesis();
+        let vault = network.deposit(HONEST, Amount(1_000_000));
+        let redeem_height = network.get_height();
+        network
+            .execute_action(HONEST, Action::Redeem { vault_indexes: vec![vault.index] })
+            .unwrap();
+        let mut planner = ReleasePlanner::new(HONEST.get_address());
+        planner.add_vault(&network.state, vault, redeem_height);
+        let mut is_claimed = |age_blocks, availability| {
+            let (tip, find_spend) =
+                (redeem_height.add_blocks(age_blocks), |_: &_| Ok::<_, Infallible>(None));
+            let Ok(plan) = planner.plan_step(&network.state, tip, |_| availability, find_spend);
+            !plan.claims.is_empty()
+        };
+        assert!(!is_claimed(719, Absent) && !is_claimed(delay_blocks - 1, LastinglyAbsent));
+        assert!(is_claimed(delay_blocks, LastinglyAbsent));
+        let repay_blocks = delay_blocks + network.genesis.get_claim_terms().timeout;
+        assert_eq!(repay_blocks <= 4_500 - 60, era == Era::Three, "{repay_blocks}");
+    }
 }
 
 #[test]

@@ -119,14 +119,18 @@ impl World {
 
     pub fn build_repay(&self, actor: Actor, vault: &Vault) -> Transaction {
         let claim_txid = self.build_claim(actor, vault).compute_txid();
-        let claim_timeout = self.network.config.parameters.claim_timeout;
-        build_repay(vault, claim_txid, self.get_member(actor).payout_key, claim_timeout)
+        build_repay(
+            vault,
+            claim_txid,
+            &self.get_member(actor),
+            self.network.genesis.get_claim_terms(),
+        )
     }
 
     /// Spends only the claim connector.
     pub fn build_reject(&self, actor: Actor, vault: &Vault) -> Transaction {
         Transaction::new(
-            self.build_repay(actor, vault).inputs.split_off(1),
+            self.build_repay(actor, vault).inputs[1..2].to_vec(),
             vec![TxOut::to_anchor()],
         )
     }

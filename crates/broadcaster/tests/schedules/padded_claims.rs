@@ -1,0 +1,121 @@
+//! Chains of Paddings: how their claimant sends them, and how their Rejects share slots and fees.
+
+use bitcoin::{OutPoint, Sequence};
+use tovana_broadcaster::machine::Event;
+use tovana_broadcaster::testing::chain::{build_open_output, build_transaction};
+use tovana_broadcaster::{Broadcast, Class};
+use tovana_protocol::graph::padding::PADDING_COUNT;
+use tovana_protocol::{BaseHeight, Parameters};
+
+use crate::world::World;
+
+const TRAFFIC_RATE: u64 = 1_000;
+const COMPLETE_LENGTH: u8 = 1 + PADDING_COUNT;
+
+#[test]
+fn claim_with_no_anchor_confirms_in_full_blocks_and_its_repay_does_not_raise_its_class() {
+    let (mut world, timeout) = (World::new(16, TRAFFIC_RATE), 10);
+    let mut chains = Vec::new();
+    for _ in 0..50 {
+        let claim = build_transaction([world.chain.take_connector()], vec![build_open_output(0)]);
+        let (claim_txid, vault) = (claim.compute_txid(), world.chain.take_connector());
+        let (mut broadcasts, mut link) =
+            (vec![Broadcast::new(Class::Routine, claim)], OutPoint::new(claim_txid, 1));
+        for _ in 0..PADDING_COUNT {
+            let padding = build_transaction([link], vec![build_open_output(0)]);
+            link.txid = padding.compute_txid();
+            broadcasts.push(Broadcast::new(Class::Routine, padding).with_open_anchor(0));
+        }
+        let mut repay = build_transaction([vault, OutPoint::new(claim_txid, 0), link], Vec::new());
+        repay.input[2].sequence = Sequence::from_height(timeout);
+        broadcasts.push(Broadcast::new(Class::Exit, repay).with_open_anchor(0));
+        world.node.submit_broadcasts(broadcasts);
+        chains.push((claim_txid, vault));
+    }
+    world.run_blocks(u32::from(timeout) + 5);
+    for (claim_txid, vault) in chains {
+        assert!(world.is_spent(&vault));
+        assert_eq!(world.node.sent[&claim_txid], Class::Routine);
+    }
+    let fees = world.node.sum_fees(&world.chain, |_| true);
+    assert!(fees < 50 * 20 * TRAFFIC_RATE, "50 repayments cost {fees}");
+}
+
+#[test]
+fn rejects_go_by_deadline_and_then_weight_and_a_repeated_one_moves_forward() {
+    let mut world = World::new(16, TRAFFIC_RATE);
+    let (connectors, mut rejects): (Vec<_>, Vec<_>) =
+        (0..1_000).map(|_| world.build_broadcast(Class::Reject, 0)).unzip();
+    for (index, reject) in rejects.iter_mut().enumerate() {
+        reject.deadline = Some(BaseHeight(u32::MAX));
+        reject.weight = if index < 700 { 1 } else { 7 };
+    }
+    let completed = rejects[699].clone().with_deadline(world.compute_deadline(4_320));
+    let extended = rejects[698].clone().with_weight(COMPLETE_LENGTH);
+    world.node.submit_broadcasts(rejects);
+    world.node.submit_broadcasts(vec![completed, extended]);
+    world.run_blocks(1);
+    let are_spent = [0, 697, 698, 699, 700].map(|index| world.is_spent(&connectors[index]));
+    assert_eq!(are_spent, [false, false, true, true, true]);
+}
+
+#[test]
+fn attacker_that_outbids_only_low_bids_takes_few_blocks_from_a_backlog() {
+    const MAX_ATTACK_RATE: u64 = 128;
+    for deadline in [BaseHeight(4_320), BaseHeight(u32::MAX)] {
+        let mut world = World::new(16, 0);
+        let rejects =
+            (0..16_000).map(|_| world.build_broadcast(Class::Reject, 0).1.with_deadline(deadline));
+        let rejects = rejects.collect();
+        world.node.submit_broadcasts(rejects);
+        world.node.events.push(Event::Forecast(150_000));
+        let mut bought_count = 0;
+        for _ in 0..60 {
+            world.run_node();
+            let rate = world.chain.ledger.get_fee_market().bands[0].fee_rate;
+            if rate < MAX_ATTACK_RATE {
+                world.chain.bid_for_block(rate + 1);
+                bought_count += 1;
+            }
+            world.chain.mine_block();
+        }
+        assert!(bought_count <= 12, "the attacker bought {bought_count} of 60 blocks");
+        let fees = world.node.sum_fees(&world.chain, |_| true);
+        assert!(fees <= 60 * 270 * 2 * MAX_ATTACK_RATE, "the Rejects cost {fees}");
+    }
+}
+
+/// Returns what buying every block costs, from the watcher's first Reject to the end of `timeout`.
+/// Every slot since the first Claim has held a Claim or a Padding, whose Reject is pending.
+fn estimate_outbidding_cost(timeout: u32, weight: u8) -> u64 {
+    const SAMPLE_COUNT: u32 = 40;
+    let Parameters { challenge_window, game_timeout, .. } = Parameters::default();
+    let first_height = 3 * challenge_window + game_timeout;
+    let step_blocks = (timeout - first_height) / SAMPLE_COUNT;
+    let mut world = World::new(16, 0);
+    let reject = world.build_broadcast(Class::Reject, timeout).1.with_weight(weight);
+    world.node.submit_broadcasts(vec![reject]);
+    let mut buy_block = |height: u32| {
+        world.node.events.push(Event::Forecast(u64::from(height) * 300 * 9 / 8));
+        world.run_node();
+        let bands = world.chain.ledger.get_fee_market().bands;
+        let rate = bands.first().map_or(0, |band| band.fee_rate) + 1;
+        world.chain.bid_for_block(rate);
+        world.chain.mine_block();
+        300 * rate
+    };
+    // The bid reaches its ceiling within these blocks.
+    let initial_cost: u64 = (0..step_blocks.min(24)).map(|it| buy_block(first_height + it)).sum();
+    let samples = (1..SAMPLE_COUNT).map(|index| buy_block(first_height + index * step_blocks));
+    initial_cost + samples.sum::<u64>() * u64::from(step_blocks)
+}
+
+#[test]
+fn outbidding_a_complete_claim_costs_more_than_in_era_2_if_claims_fill_every_slot() {
+    let parameters = Parameters::default().extend_for_era_2();
+    let era_2_cost = estimate_outbidding_cost(parameters.claim_timeout, 1);
+    let era_3_cost =
+        estimate_outbidding_cost(parameters.get_padded_claim_timeout(), COMPLETE_LENGTH);
+    println!("era 2: {era_2_cost}; era 3: {era_3_cost}");
+    assert!(era_3_cost > era_2_cost);
+}
