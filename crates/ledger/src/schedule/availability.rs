@@ -213,6 +213,10 @@ pub fn is_segment_posted(
     PostedBitmap { checkpoint_index, prefix: None }.contains(store, segment_index)
 }
 
+fn get_word_indexes(segments: &Range<u64>) -> Range<u64> {
+    segments.start / WORD_BITS..segments.end.div_ceil(WORD_BITS)
+}
+
 /// The posted segments of a demanded checkpoint, or of one of its prefixes.
 #[derive(Clone, Copy)]
 pub(super) struct PostedBitmap {
@@ -243,10 +247,15 @@ impl PostedBitmap {
         })
     }
 
+    /// Lists the keys of the records that have the bits of `segments`.
+    pub fn list_keys(self, segments: Range<u64>) -> impl Iterator<Item = Key> {
+        get_word_indexes(&segments).map(move |word_index| self.get_word_key(word_index))
+    }
+
     /// Returns how many of `segments` had not been posted before.
     fn insert_range(self, store: &mut impl Store, segments: Range<u64>) -> u64 {
         let mut new_count = 0;
-        for word_index in segments.start / WORD_BITS..segments.end.div_ceil(WORD_BITS) {
+        for word_index in get_word_indexes(&segments) {
             let key = self.get_word_key(word_index);
             let mask = (0..WORD_BITS)
                 .filter(|bit| segments.contains(&(word_index * WORD_BITS + bit)))

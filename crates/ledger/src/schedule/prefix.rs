@@ -4,16 +4,53 @@
 //! none of the earlier ones. It names a shorter certified header instead, and posts against that.
 //! Anyone may name one, because anyone could have checkpointed it.
 
+use alloc::vec;
+use alloc::vec::Vec;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::base::{Prefix, PrefixSegments};
 use tovana_protocol::{Address, BaseHeight, Digest, Signature};
 use tovana_state::{Key, ReadStore, Store};
 
 use super::availability::PostedBitmap;
-use super::records::{RecordKey, Schedule};
+use super::records::{Queue, RecordKey, Schedule};
 use super::{
     Availability, BlockContext, CheckpointRecord, LogPosition, ScheduleError, get_checkpoint,
 };
+
+/// Each tag adds one entry to the queue, so a larger number shrinks it.
+const MAX_REMOVED_ENTRIES_PER_TAG: usize = 2;
+
+/// The records that one tag has written. They are obsolete once their checkpoint is not pending.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PrefixKeys {
+    checkpoint_index: u64,
+    keys: Vec<Key>,
+}
+
+impl PrefixKeys {
+    /// Queues these keys for removal, and removes the oldest obsolete records.
+    ///
+    /// One void can leave more records than one step of the guest can remove, so later tags remove
+    /// them. The queue grows only while its first entry belongs to a pending checkpoint.
+    fn enqueue(self, store: &mut impl Store) {
+        let queue_key = RecordKey::PrefixKeyQueue.to_key();
+        let mut queue: Queue = store.get(&queue_key).unwrap_or_default();
+        store.put(RecordKey::PrefixKeys(queue.end).to_key(), &self);
+        queue.end += 1;
+        let first_pending_index = Schedule::load(store).checkpoints.start;
+        for _ in 0..MAX_REMOVED_ENTRIES_PER_TAG {
+            let entry_key = RecordKey::PrefixKeys(queue.start).to_key();
+            let entry = store.get::<Self>(&entry_key);
+            let Some(entry) = entry.filter(|it| it.checkpoint_index < first_pending_index) else {
+                break;
+            };
+            entry.keys.iter().chain([&entry_key]).for_each(|key| store.remove(key));
+            queue.start += 1;
+        }
+        store.put(queue_key, &queue);
+    }
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct PrefixRecord {
@@ -95,6 +132,8 @@ pub(super) fn accept_prefix(
         key,
         &PrefixRecord { end, imported_height: certified.header.base_height, availability },
     );
+    let keys = vec![key, RecordKey::LongestPrefix(checkpoint.index).to_key()];
+    PrefixKeys { checkpoint_index: checkpoint.index, keys }.enqueue(store);
     Ok(())
 }
 
@@ -111,6 +150,9 @@ pub(super) fn accept_prefix_post(
     record.availability =
         bitmap.record_post(store, &record.truncate_checkpoint(checkpoint), post)?;
     store.put(key, &record);
+    let end_index = post.first_segment_index + post.segments.len() as u64;
+    let keys = bitmap.list_keys(post.first_segment_index..end_index).collect();
+    PrefixKeys { checkpoint_index, keys }.enqueue(store);
 
     let is_longer =
         |longest: PrefixRecord| record.end.log.get_leaf_count() > longest.end.log.get_leaf_count();

@@ -47,6 +47,10 @@ pub(super) enum RecordKey {
     LongestPrefix(u64),
     /// The index of the first checkpoint whose log has the lower cost of era 3.
     FirstDiscountedIndex,
+    /// The [`Queue`] of `PrefixKeys` records.
+    PrefixKeyQueue,
+    /// The keys that one tag of a prefix has written, by their index in the queue.
+    PrefixKeys(u64),
 }
 
 impl RecordKey {

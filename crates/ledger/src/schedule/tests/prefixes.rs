@@ -167,3 +167,31 @@ fn prefix_is_metered_by_its_own_header_under_a_new_index() {
     let progress = fixture.advance_to(VOID_HEIGHT + 2);
     assert_eq!((progress.segment_count, progress.covered_height), (1, BaseHeight(9)));
 }
+
+/// In each round, a stranger names and posts 20 prefixes of a checkpoint that then becomes void.
+#[test]
+fn prefixes_of_void_checkpoints_leave_a_bounded_number_of_records() {
+    let count_added_records = |prefix_count: u64| {
+        let mut fixture = Fixture::from_era(Era::NEWEST);
+        let mut record_counts = Vec::new();
+        for round in 0..5 {
+            let height = 10 + round * (WINDOW + DELAY + 1);
+            (0..200).for_each(|_| fixture.quorum.append_segment(Segment::Operations(vec![vec![]])));
+            let mut prefix = fixture.quorum.clone();
+            fixture.post_checkpoint(1).unwrap();
+            fixture.advance_to(height + 1);
+            let index = list_pending_checkpoints(&fixture.store).next().unwrap().index;
+            fixture.demand(WATCHER_SEED, index).unwrap();
+            for view in 0..prefix_count {
+                prefix.header.view = view;
+                fixture.post_prefix(&prefix).unwrap();
+            }
+            let progress = fixture.advance_to(height + WINDOW + DELAY + 1);
+            assert_eq!(progress.segment_count, prefix.header.segment_count);
+            record_counts.push(fixture.store.len());
+        }
+        record_counts[4] - record_counts[0]
+    };
+    // Segments 0 to 199 and 804 to 1,003 both span two words of a bitmap.
+    assert_eq!(count_added_records(20), count_added_records(1));
+}
