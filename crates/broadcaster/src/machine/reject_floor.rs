@@ -24,7 +24,7 @@ impl RejectFloor {
     }
 
     /// `outbid_rates` are the bids that lost the block at `tip`, among `ready_count` Rejects.
-    /// Unless a quarter lost, the attacker has paid for few slots, and the backlog still shrinks.
+    /// The number of Paddings allows for the loss of a sixteenth of them.
     pub fn record_block(
         &mut self,
         tip: BaseHeight,
@@ -32,7 +32,7 @@ impl RejectFloor {
         ready_count: usize,
     ) {
         outbid_rates.sort_unstable_by(|left, right| right.cmp(left));
-        let Some(rate) = outbid_rates.get(ready_count / 4) else { return };
+        let Some(rate) = outbid_rates.get(ready_count / 16) else { return };
         let rate = rate.saturating_mul(2).max(1);
         if rate > self.get_rate(tip, u64::MAX) {
             *self = Self { rate, height: tip };

@@ -38,6 +38,7 @@ impl FeeMachine {
         self.update_posts(chain);
         self.drop_lost_coins();
         self.plan_consolidation();
+        self.raise_reject_floor(chain);
         self.scan_queue(chain);
         self.renew_bids();
         let ready = self.ready.iter().map(|ready| ready.id).collect();
@@ -124,7 +125,6 @@ impl FeeMachine {
             weighted_slots[Class::Reject].max(self.count_weighted_slots(Class::Reject));
         let budget = self.compute_budget();
         let mut remaining_fees = ByClass::from_fn(|class| budget.compute_block_allowance(class));
-        self.raise_reject_floor();
         for Ready { id, terms } in &self.ready {
             let Some(job) = self.queue.get_job_mut(*id) else { continue };
             if job.bid.height != Some(self.tip) {
@@ -155,15 +155,22 @@ impl FeeMachine {
         }
     }
 
-    fn raise_reject_floor(&mut self) {
-        let rejects = || self.ready.iter().filter(|ready| ready.terms.class == Class::Reject);
-        let bids = rejects().filter_map(|ready| Some(&self.queue.get_job(ready.id)?.bid));
+    /// `ready` must still be that of the last round, because other Rejects may displace its own.
+    fn raise_reject_floor(&mut self, chain: &dyn ChainView) {
         // While the node catches up, no block can have outbid it.
-        let missed = bids.filter(|bid| {
-            self.tip == self.server_height && bid.height.is_some_and(|height| height < self.tip)
+        if self.tip != self.server_height {
+            return;
+        }
+        let rejects = || self.ready.iter().filter(|ready| ready.terms.class == Class::Reject);
+        let outbid_rates = rejects().filter_map(|ready| {
+            let (JobId::Broadcast(txid), bid) = (ready.id, &self.queue.get_job(ready.id)?.bid)
+            else {
+                return None;
+            };
+            let rate = bid.rate.filter(|rate| self.market.has_outbid(*rate))?;
+            (bid.height? < self.tip && matches!(chain.get_confirmation(&txid), Ok(None)))
+                .then_some(rate)
         });
-        let outbid_rates =
-            missed.filter_map(|bid| bid.rate).filter(|rate| self.market.has_outbid(*rate));
         self.reject_floor.record_block(self.tip, outbid_rates.collect(), rejects().count());
     }
 

@@ -7,7 +7,7 @@ use tovana_broadcaster::{Broadcast, Class};
 use tovana_protocol::graph::padding::PADDING_COUNT;
 use tovana_protocol::{BaseHeight, Parameters};
 
-use crate::world::World;
+use crate::world::{CAPITAL, World};
 
 const TRAFFIC_RATE: u64 = 1_000;
 const COMPLETE_LENGTH: u8 = 1 + PADDING_COUNT;
@@ -85,29 +85,43 @@ fn attacker_that_outbids_only_low_bids_takes_few_blocks_from_a_backlog() {
     }
 }
 
+/// The attacker's bids are older, and so win every tie with a first bid at the market rate.
+#[test]
+fn outbid_rejects_raise_the_bids_of_those_that_displace_them() {
+    let (mut world, mut connectors) = (World::new(16, 1_024), Vec::new());
+    for timeout_blocks in [20, 18, 16, 14] {
+        let (added, rejects): (Vec<_>, _) =
+            (0..240).map(|_| world.build_broadcast(Class::Reject, timeout_blocks)).unzip();
+        world.node.submit_broadcasts(rejects);
+        world.add_traffic();
+        world.run_node();
+        world.chain.mine_block();
+        connectors.extend(added);
+    }
+    assert!(connectors.iter().filter(|it| world.is_spent(it)).count() >= 3 * 230);
+}
+
 /// Returns what buying every block costs, from the watcher's first Reject to the end of `timeout`.
-/// Every slot since the first Claim has held a Claim or a Padding, whose Reject is pending.
+///
+/// Every slot since the first Claim has held a Claim or a Padding, whose Reject is pending. A bid
+/// never falls, so the attacker lets a few Rejects confirm, and the next ones have lower ceilings.
 fn estimate_outbidding_cost(timeout: u32, weight: u8) -> u64 {
-    const SAMPLE_COUNT: u32 = 40;
+    const SAMPLE_COUNT: u32 = 8;
     let Parameters { challenge_window, game_timeout, .. } = Parameters::default();
     let first_height = 3 * challenge_window + game_timeout;
     let step_blocks = (timeout - first_height) / SAMPLE_COUNT;
-    let mut world = World::new(16, 0);
-    let reject = world.build_broadcast(Class::Reject, timeout).1.with_weight(weight);
-    world.node.submit_broadcasts(vec![reject]);
-    let mut buy_block = |height: u32| {
+    let measure_ceiling = |height: u32| {
+        let mut world = World::new(16, 0);
+        let reject = world.build_broadcast(Class::Reject, timeout).1.with_weight(weight);
+        world.node.submit_broadcasts(vec![reject]);
         world.node.events.push(Event::Forecast(u64::from(height) * 300 * 9 / 8));
-        world.run_node();
-        let bands = world.chain.ledger.get_fee_market().bands;
-        let rate = bands.first().map_or(0, |band| band.fee_rate) + 1;
-        world.chain.bid_for_block(rate);
-        world.chain.mine_block();
-        300 * rate
+        world.traffic_rate = CAPITAL;
+        world.run_blocks(2);
+        world.chain.ledger.get_fee_market().bands[0].fee_rate
     };
-    // The bid reaches its ceiling within these blocks.
-    let initial_cost: u64 = (0..step_blocks.min(24)).map(|it| buy_block(first_height + it)).sum();
-    let samples = (1..SAMPLE_COUNT).map(|index| buy_block(first_height + index * step_blocks));
-    initial_cost + samples.sum::<u64>() * u64::from(step_blocks)
+    let heights =
+        (0..SAMPLE_COUNT).map(|index| first_height + index * step_blocks + step_blocks / 2);
+    heights.map(measure_ceiling).sum::<u64>() * 300 * u64::from(step_blocks)
 }
 
 #[test]

@@ -66,7 +66,8 @@ fn rejects_outpace_padded_claims_and_the_longest_staged_backlog() {
     let timeout = u64::from(parameters.get_padded_claim_timeout());
     let (block_slots, padding_count) = (MAX_BLOCK_TRANSACTIONS as u64, u64::from(PADDING_COUNT));
     // Each Reject also needs a middle node of its own, which takes half as long again.
-    let reject_rate = measure_reject_rate(true) * 2 / 3;
+    // An attacker can also outbid a sixteenth of them without raising the others' bids.
+    let reject_rate = measure_reject_rate(true) * 2 / 3 * 15 / 16;
     assert!(reject_rate * (padding_count + 1) > block_slots, "{reject_rate} a block");
     let staging_blocks = u64::from(3 * parameters.challenge_window + parameters.game_timeout);
     let backlog_blocks = (staging_blocks * block_slots / padding_count).div_ceil(reject_rate);

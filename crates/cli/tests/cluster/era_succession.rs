@@ -1,11 +1,13 @@
 //! Upgrades from era 2, which has bonded channels, to a later program.
 
 use anyhow::{Context as _, Result, ensure};
+use tovana_chain::ToBitcoin as _;
 use tovana_dispute::Outcome;
-use tovana_harness::check::{Chain, list_games};
-use tovana_harness::devnet::NodeId;
+use tovana_harness::check::{Chain, Claim, list_games};
+use tovana_harness::devnet::{BlockConsumer, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::{
-    WAITING_INTERVAL_MS, WATCHER, deposit_signed_vault, redeem_vault, set_game_schedule,
+    GAME_INTERVAL_MS, WAITING_INTERVAL_MS, WATCHER, deposit_signed_vault, deposit_vaults,
+    redeem_vault, set_game_schedule, wait_for_claims,
 };
 use tovana_harness::scenarios::{Run, upgrade};
 use tovana_harness::wait::wait_until;
@@ -110,5 +112,55 @@ async fn claimant_wins_the_bond_of_a_game_that_began_before_the_commit() -> Resu
         run.wait_for_chain("the Challenge is dismissed", max_block_count, is_dismissed).await
     });
     assert_passed(report.await?);
+    Ok(())
+}
+
+/// Redeems a swept vault while one of its signers is down. Its Repay must confirm in the first
+/// block in which it is valid.
+async fn repay_without_signer(run: &Run, account_index: u64) -> Result<()> {
+    const CLAIMANT: NodeId = NodeId::Operator(0);
+    const ABSENT_SIGNER: NodeId = NodeId::Operator(1);
+    let genesis = run.devnet.fetch_genesis().await?;
+    let vault = upgrade::find_free_vault(run, genesis.get_first_vault_index()).await?;
+    run.devnet.kill_nodes(&[ABSENT_SIGNER]);
+    redeem_vault(run, account_index, CLAIMANT, &vault).await?;
+    let is_complete =
+        |claim: &Claim| claim.vault_index == vault.index && claim.completion_height.is_some();
+    let claim =
+        wait_for_claims(run, "the Claim is complete", &[CLAIMANT], 1, is_complete).await?[0];
+    // The Claim excludes a Release, and the next upgrade needs this signer.
+    run.devnet.restart_nodes(&[ABSENT_SIGNER])?;
+
+    run.devnet.base_admin.set_block_interval(None).await?;
+    let repay_height = claim.find_repay_height(&genesis).context("the Claim has no timeout")?;
+    assert!(repay_height < claim.height.add_blocks(genesis.parameters.claim_timeout / 3));
+    let block_count = repay_height.count_blocks_since(run.base.get_tip_height().await?);
+    run.devnet.mine_without_absence(block_count - 1).await?;
+    let is_spent = async || Ok(run.base.get_spend(vault.outpoint.to_bitcoin()).await?.is_some());
+    wait_until("the Repay is in the mempool", TIMEOUT, is_spent).await?;
+
+    run.devnet.mine_in_lockstep(genesis.parameters.confirmations, &BlockConsumer::ALL).await?;
+    let chain = run.read_final_chain().await?;
+    let repay = chain.get_spender(&vault.outpoint.to_bitcoin()).context("the vault is unspent")?;
+    assert_eq!(repay.height, repay_height);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn padded_claim_repays_without_a_signer_after_an_upgrade_and_after_a_renewal() -> Result<()> {
+    let mut fixture = Fixture::acquire().await;
+    fixture.options.era_2 = build_era_parameters(Era::Two);
+    let config =
+        DevnetConfig { has_challenging_operators: false, ..fixture.options.build_bridge_config() };
+    let report = Run::execute(&fixture.options, config, async |run| {
+        for account_index in 0..2 {
+            run.set_block_interval(GAME_INTERVAL_MS).await?;
+            deposit_vaults(run, &[(account_index, upgrade::VAULT_AMOUNT)]).await?;
+            run.upgrade_network(Era::Three).await?;
+            repay_without_signer(run, account_index).await?;
+        }
+        Ok(())
+    });
+    assert!(assert_passed(report.await?).true_claims_repaid >= Some(2));
     Ok(())
 }

@@ -26,7 +26,7 @@ const CHEATER: NodeId = NodeId::Operator(0);
 const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
 const VAULT_COUNT: usize = 5_000;
 const MIN_VAULT_COUNT: usize = 4;
-const VAULT_AMOUNT: Amount = Amount(5_000_000);
+pub const VAULT_AMOUNT: Amount = Amount(5_000_000);
 /// Deposited by the account that later pays for a new vault, which may merge several old ones.
 const MAX_MERGED_AMOUNT: Amount = Amount(64 * VAULT_AMOUNT.0);
 const PAYER_INDEX: u64 = 0;
@@ -247,7 +247,8 @@ async fn wait_for_new_claim(run: &Run, first_index: VaultIndex) -> anyhow::Resul
     run.wait_for_chain("a new vault is claimed", block_count, has_claim).await
 }
 
-async fn find_free_vault(run: &Run, first_index: VaultIndex) -> anyhow::Result<Vault> {
+/// Returns a free vault of [`VAULT_AMOUNT`] that a sweep has created from `first_index` on.
+pub async fn find_free_vault(run: &Run, first_index: VaultIndex) -> anyhow::Result<Vault> {
     let (watcher, mut index) = (run.devnet.connect_node(WATCHER)?, first_index);
     loop {
         let get_vault = async || Ok(Some(watcher.call(&route::GET_VAULT, &[&index], &()).await?));

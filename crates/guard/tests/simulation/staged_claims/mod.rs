@@ -23,13 +23,16 @@ const OPERATOR_COUNT: u8 = 40;
 const WATCHER_CAPITAL: u64 = 80_000_000_000;
 const WATCHER_COIN_COUNT: u64 = 16;
 const MIN_MARGIN_BLOCKS: u32 = 500;
+/// A bid never falls. So the operators skip one block in this many, and the Rejects that follow
+/// start with ceilings that the new Claims have diluted.
+const SKIP_INTERVAL_BLOCKS: u32 = 1_000;
 
 struct Schedule {
     era: Era,
     divisor: u32,
     /// Of the chains that the operators stage until the Forfeit. Each operator's first is complete.
     staged_lengths: RangeInclusive<u8>,
-    /// How many blocks they buy after the watcher's return, or `None` for all until a Repay is valid.
+    /// How many blocks they buy after the watcher's return, or `None` for nearly all until a Repay is valid.
     bought_blocks: Option<u32>,
 }
 
@@ -81,14 +84,20 @@ fn run_schedule(schedule: Schedule) -> Outcome {
         first_height.add_blocks(2 * parameters.challenge_window + parameters.game_timeout);
     let return_height = forfeit_height.add_blocks(parameters.challenge_window);
     let repay_height = first_height.add_blocks(terms.timeout);
-    let buying_end =
-        bought_blocks.map_or(repay_height, |count| return_height.add_blocks(count / divisor));
+    let is_bought = |height: BaseHeight| {
+        let age_blocks = height.count_blocks_since(return_height);
+        height >= return_height
+            && match bought_blocks {
+                Some(block_count) => age_blocks < block_count / divisor,
+                None => !(age_blocks + 1).is_multiple_of(SKIP_INTERVAL_BLOCKS / divisor),
+            }
+    };
     let trees = claim_trees.into_iter().zip(reject_trees);
     let mut watcher = Watcher::new(era, &parameters, trees, (first_height, forfeit_height));
 
     let is_finished = |chain: &Chain, operators: &mut Operators| {
-        chain.get_height() >= repay_height
-            && (bought_blocks.is_none() || operators.are_all_rejected(chain))
+        let margin_blocks = operators.find_oldest_open_margin(chain);
+        chain.get_height() >= repay_height && margin_blocks.is_none_or(|margin| margin <= 0)
     };
     while !is_finished(&chain, &mut operators) {
         let height = chain.get_height();
@@ -96,7 +105,7 @@ fn run_schedule(schedule: Schedule) -> Outcome {
         if height >= return_height {
             watcher.run_services(&mut chain, operators.list_claims());
         }
-        if (return_height..buying_end).contains(&height) {
+        if is_bought(height) {
             operators.buy_block(&mut chain);
         } else if height < repay_height {
             operators.fill_free_slots(&mut chain, height >= forfeit_height);
@@ -147,7 +156,7 @@ fn chains_of_each_single_length_are_rejected_with_500_blocks_to_spare() {
 #[ignore = "files half a million transactions"]
 fn outbidding_until_the_first_repay_costs_no_less_than_in_era_2() {
     let [era_3_cost, era_2_cost] =
-        [(Era::Three, 1..=7), (Era::Two, 1..=1)].map(|(era, staged_lengths)| {
+        [(Era::Three, 8..=8), (Era::Two, 1..=1)].map(|(era, staged_lengths)| {
             let outcome =
                 run_schedule(Schedule { era, divisor: 10, staged_lengths, bought_blocks: None });
             assert!(outcome.min_margin_blocks <= 0, "the attack failed: {outcome:?}");

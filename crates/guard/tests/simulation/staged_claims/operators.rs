@@ -108,24 +108,26 @@ impl Operators {
         }
     }
 
-    pub fn are_all_rejected(&mut self, chain: &Chain) -> bool {
+    /// Returns the margin of the oldest Claim that has no Reject, or `None` if all have one.
+    pub fn find_oldest_open_margin(&mut self, chain: &Chain) -> Option<i64> {
         let is_rejected =
             |claim: &&FiledClaim| chain.ledger.get_spender(&claim.get_connector()).is_some();
         self.open_index += self.claims[self.open_index..].iter().take_while(is_rejected).count();
-        self.open_index == self.claims.len()
+        Some(self.compute_margin(chain, self.claims.get(self.open_index)?).unwrap_or(i64::MAX))
     }
 
-    /// Returns, for each Claim whose timeout has started, the blocks from its Reject to its Repay.
+    /// Returns the margin of each Claim whose timeout has started.
     pub fn list_margins(&self, chain: &Chain) -> Vec<i64> {
-        let complete = self.claims.iter().filter(|it| it.length == self.get_complete_length());
-        let compute_margin = |claim: &FiledClaim| {
-            let start_height =
-                chain.ledger.get_confirmation_height(&claim.last_txid.to_bitcoin())?;
-            let end_height =
-                chain.get_spend_height(&claim.get_connector()).unwrap_or(chain.get_height());
-            Some(i64::from(start_height + self.terms.timeout) - i64::from(end_height.0))
-        };
-        complete.filter_map(compute_margin).collect()
+        self.claims.iter().filter_map(|claim| self.compute_margin(chain, claim)).collect()
+    }
+
+    /// Returns the blocks from the Reject of `claim`, or else the tip, to its Repay.
+    fn compute_margin(&self, chain: &Chain, claim: &FiledClaim) -> Option<i64> {
+        (claim.length == self.get_complete_length()).then_some(())?;
+        let start_height = chain.ledger.get_confirmation_height(&claim.last_txid.to_bitcoin())?;
+        let end_height =
+            chain.get_spend_height(&claim.get_connector()).unwrap_or(chain.get_height());
+        Some(i64::from(start_height + self.terms.timeout) - i64::from(end_height.0))
     }
 
     fn get_complete_length(&self) -> u8 {
