@@ -1,4 +1,4 @@
-//! The rate below which no urgent Reject bids.
+//! The rate below which no urgent Reject of a flood bids.
 //!
 //! A raised bid ends with its Reject. Without this floor, the next Rejects would start at the market
 //! rate again, and an attacker could buy two blocks in three for ever at that rate.

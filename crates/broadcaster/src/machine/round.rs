@@ -19,9 +19,9 @@ use crate::{Class, Post};
 
 /// A job is urgent this close to its deadline, and earlier behind a backlog.
 const URGENT_BLOCKS: u64 = 64;
-/// A deadline of `u32::MAX` is that of a timeout that an opponent can start at any time. The job is
-/// as urgent as one that is due in this many blocks.
-const UNSTARTED_TIMEOUT_BLOCKS: u64 = 1_024;
+/// From this backlog on, Rejects need nearly every block, and pay more to keep it. A smaller one
+/// takes 1,000 blocks at `MIN_SLOTS_PER_BLOCK`, and 333 if it wins one block in three.
+const FLOOD_SLOT_COUNT: u64 = 30_000;
 /// The slots that a backlog still gains in a block in which a conflict invalidates every fee child.
 const MIN_SLOTS_PER_BLOCK: u64 = 30;
 /// Change is split below this many coins plus two for each offer, since each offer needs its own.
@@ -123,6 +123,7 @@ impl FeeMachine {
         // Every Reject is needed, so the first ones must leave enough for the last.
         weighted_slots[Class::Reject] =
             weighted_slots[Class::Reject].max(self.count_weighted_slots(Class::Reject));
+        let is_flood = backlogs[Class::Reject] >= FLOOD_SLOT_COUNT;
         let budget = self.compute_budget();
         let mut remaining_fees = ByClass::from_fn(|class| budget.compute_block_allowance(class));
         for Ready { id, terms } in &self.ready {
@@ -130,7 +131,8 @@ impl FeeMachine {
             if job.bid.height != Some(self.tip) {
                 let urgent_blocks = URGENT_BLOCKS + backlogs[terms.class] / MIN_SLOTS_PER_BLOCK;
                 let is_urgent = terms.deadline.is_some_and(|deadline| match deadline {
-                    BaseHeight(u32::MAX) => UNSTARTED_TIMEOUT_BLOCKS <= urgent_blocks,
+                    // The claimant can start the timeouts of a whole flood at any time.
+                    BaseHeight(u32::MAX) => is_flood,
                     _ => u64::from(deadline.count_blocks_since(self.tip)) <= urgent_blocks,
                 });
                 let ceiling = match terms.class.is_dispute() {
@@ -143,7 +145,7 @@ impl FeeMachine {
                     false => remaining_fees[terms.class] / count_job_slots(id),
                 };
                 let mut terms = *terms;
-                if is_urgent && terms.class == Class::Reject {
+                if is_urgent && is_flood && terms.class == Class::Reject {
                     terms.min_rate =
                         terms.min_rate.max(self.reject_floor.get_rate(self.tip, ceiling));
                 }

@@ -88,7 +88,8 @@ fn attacker_that_outbids_only_low_bids_takes_few_blocks_from_a_backlog() {
 /// The attacker's bids are older, and so win every tie with a first bid at the market rate.
 #[test]
 fn outbid_rejects_raise_the_bids_of_those_that_displace_them() {
-    let (mut world, mut connectors) = (World::new(16, 1_024), Vec::new());
+    let (mut world, mut connectors) = (World::new(128, 1_024), Vec::new());
+    world.node.events.push(Event::Forecast(150_000));
     for timeout_blocks in [20, 18, 16, 14] {
         let (added, rejects): (Vec<_>, _) =
             (0..240).map(|_| world.build_broadcast(Class::Reject, timeout_blocks)).unzip();
