@@ -107,7 +107,7 @@ fn run_schedule(schedule: Schedule) -> Outcome {
         }
         if is_bought(height) {
             operators.buy_block(&mut chain);
-        } else if height < repay_height {
+        } else if height < bought_blocks.map_or(return_height, |_| repay_height) {
             operators.fill_free_slots(&mut chain, height >= forfeit_height);
         }
         chain.mine_block();

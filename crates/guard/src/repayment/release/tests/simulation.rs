@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom as _;
 use tovana_bridge::Release;
 use tovana_ledger::schedule::get_progress;
 use tovana_ledger::testkit::Actor;
+use tovana_protocol::graph::padding::iterate_paddings;
 use tovana_protocol::{Vault, VaultIndex};
 use tovana_simulation::{Coverage, Random, expect_failure, run_schedules};
 
@@ -116,6 +117,10 @@ impl Schedule<'_> {
     fn confirm_claim(&mut self, claimant: Actor, vault: Vault) {
         let is_true = self.world.is_claim_true(claimant, &vault);
         if self.world.confirm_transaction(self.world.build_claim(claimant, &vault)) {
+            let txid = self.world.build_claim(claimant, &vault).compute_txid();
+            for (_, padding) in iterate_paddings(txid, self.world.get_member(claimant).claim_key) {
+                assert!(self.world.confirm_transaction(padding));
+            }
             assert!(is_true || claimant != HONEST, "the honest Claim on {} is false", vault.index);
             self.coverage.record_case(if is_true { "true Claim" } else { "false Claim" });
             self.confirmed_claims.push((claimant, vault, is_true));
