@@ -108,10 +108,7 @@ async fn operators_return_after_the_inclusion_timeout() {
 async fn exits_beyond_the_capital_are_paid_oldest_first_and_a_late_deposit_is_credited() {
     let mut fixture = Fixture::acquire().await;
     fixture.options.parameters = build_gameless_parameters();
-    // P4's limit assumes enough capital, and every `claim_timeout` of era 2 exceeds it.
-    let report = exit_beyond_capital(&fixture).await;
-    let are_late = report.violations.iter().map(|text| text.contains("was paid late"));
-    assert_eq!(Vec::from_iter(are_late), [true; 2], "{report}");
+    assert_passed(exit_beyond_capital(&fixture).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
