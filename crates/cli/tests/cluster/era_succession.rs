@@ -36,6 +36,8 @@ async fn restart_and_restore_nodes(run: &Run) -> Result<()> {
     for node in members {
         wait_until_signing(run, node).await?;
     }
+    // The scenario has killed this one. An erased operator votes only after a quorum of the others.
+    run.devnet.start_node(NodeId::Operator(0))?;
     for node in [NodeId::Operator(3), WATCHER] {
         run.devnet.kill_nodes(&[node]);
         run.devnet.erase_data(node)?;
