@@ -4,7 +4,7 @@ use anyhow::{Context as _, Result, bail};
 use tovana_bridge::presign::{
     Config, Coordinator, Environment, Progress, Request, Response, Roster, Signer,
 };
-use tovana_bridge::{DepositTerms, sign_branch, sign_claim};
+use tovana_bridge::{DepositTerms, sign_branch, sign_claim, sign_paddings};
 use tovana_chain::{BaseKey, Keys, ToBitcoin as _, ToProtocol as _};
 use tovana_client::api::route;
 use tovana_dispute::graph::Graph;
@@ -59,7 +59,7 @@ pub async fn finalize_package(devnet: &Devnet, package: &[bitcoin::Transaction])
     Ok(())
 }
 
-/// Finalizes the cheater's Claims on indexes below 1,024, and returns their connectors.
+/// Finalizes the cheater's complete Claims on indexes below 1,024, and returns their connectors.
 pub async fn file_claims<const N: usize>(
     devnet: &Devnet,
     indexes: [VaultIndex; N],
@@ -68,7 +68,12 @@ pub async fn file_claims<const N: usize>(
     let key = devnet.config.derive_keys(CHEATER).claim;
     let claims = indexes.map(|index| sign_claim(&tree, index, &key).unwrap());
     let branch = sign_branch(&tree, VaultIndex(0), &key).unwrap();
-    finalize_package(devnet, &[&branch[..], &claims].concat()).await?;
+    let mut package = [&branch[..], &claims].concat();
+    if devnet.network.genesis.get_claim_terms().is_padded {
+        let txids = claims.iter().map(|claim| claim.compute_txid().to_protocol());
+        package.extend(txids.flat_map(|txid| sign_paddings(txid, &key)));
+    }
+    finalize_package(devnet, &package).await?;
     Ok(claims.map(|claim| bitcoin::OutPoint::new(claim.compute_txid(), CLAIM_CONNECTOR_VOUT)))
 }
 
