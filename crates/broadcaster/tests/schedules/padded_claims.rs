@@ -1,7 +1,7 @@
 //! Chains of Paddings: how their claimant sends them, and how their Rejects share slots and fees.
 
 use bitcoin::{OutPoint, Sequence};
-use tovana_broadcaster::machine::Event;
+use tovana_broadcaster::machine::{Action, Event};
 use tovana_broadcaster::testing::chain::{build_open_output, build_transaction};
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_protocol::graph::padding::PADDING_COUNT;
@@ -11,34 +11,47 @@ use crate::world::{CAPITAL, World};
 
 const TRAFFIC_RATE: u64 = 1_000;
 const COMPLETE_LENGTH: u8 = 1 + PADDING_COUNT;
+const TIMEOUT_BLOCKS: u16 = 10;
+
+/// Submits a Claim with no anchor, its Paddings and its Repay. Returns the vault.
+fn submit_repayment(world: &mut World) -> OutPoint {
+    let claim = build_transaction([world.chain.take_connector()], vec![build_open_output(0)]);
+    let (claim_txid, vault) = (claim.compute_txid(), world.chain.take_connector());
+    let mut broadcasts = vec![Broadcast::new(Class::Routine, claim)];
+    let mut link = OutPoint::new(claim_txid, 1);
+    for _ in 0..PADDING_COUNT {
+        let padding = build_transaction([link], vec![build_open_output(0)]);
+        link.txid = padding.compute_txid();
+        broadcasts.push(Broadcast::new(Class::Routine, padding).with_open_anchor(0));
+    }
+    let mut repay = build_transaction([vault, OutPoint::new(claim_txid, 0), link], Vec::new());
+    repay.input[2].sequence = Sequence::from_height(TIMEOUT_BLOCKS);
+    broadcasts.push(Broadcast::new(Class::Exit, repay).with_open_anchor(0));
+    world.node.submit_broadcasts(broadcasts);
+    vault
+}
 
 #[test]
-fn claim_with_no_anchor_confirms_in_full_blocks_and_its_repay_does_not_raise_its_class() {
-    let (mut world, timeout) = (World::new(16, TRAFFIC_RATE), 10);
-    let mut chains = Vec::new();
-    for _ in 0..50 {
-        let claim = build_transaction([world.chain.take_connector()], vec![build_open_output(0)]);
-        let (claim_txid, vault) = (claim.compute_txid(), world.chain.take_connector());
-        let (mut broadcasts, mut link) =
-            (vec![Broadcast::new(Class::Routine, claim)], OutPoint::new(claim_txid, 1));
-        for _ in 0..PADDING_COUNT {
-            let padding = build_transaction([link], vec![build_open_output(0)]);
-            link.txid = padding.compute_txid();
-            broadcasts.push(Broadcast::new(Class::Routine, padding).with_open_anchor(0));
-        }
-        let mut repay = build_transaction([vault, OutPoint::new(claim_txid, 0), link], Vec::new());
-        repay.input[2].sequence = Sequence::from_height(timeout);
-        broadcasts.push(Broadcast::new(Class::Exit, repay).with_open_anchor(0));
-        world.node.submit_broadcasts(broadcasts);
-        chains.push((claim_txid, vault));
-    }
-    world.run_blocks(u32::from(timeout) + 5);
-    for (claim_txid, vault) in chains {
-        assert!(world.is_spent(&vault));
-        assert_eq!(world.node.sent[&claim_txid], Class::Routine);
-    }
-    let fees = world.node.sum_fees(&world.chain, |_| true);
-    assert!(fees < 50 * 20 * TRAFFIC_RATE, "50 repayments cost {fees}");
+fn claims_with_no_anchor_are_repaid_in_full_blocks_for_12_slots_each() {
+    let mut world = World::new(64, TRAFFIC_RATE);
+    let vaults: Vec<_> = (0..300).map(|_| submit_repayment(&mut world)).collect();
+    world.run_blocks(u32::from(TIMEOUT_BLOCKS) + 21);
+    assert!(vaults.iter().all(|vault| world.is_spent(vault)));
+    let fee = world.node.sum_fees(&world.chain, |_| true) / vaults.len() as u64;
+    assert!(fee < 12 * TRAFFIC_RATE, "a repayment costs {fee}");
+}
+
+#[test]
+fn repay_does_not_raise_the_class_of_its_claim() {
+    let mut world = World::new(16, TRAFFIC_RATE);
+    submit_repayment(&mut world);
+    let events = std::mem::take(&mut world.node.events);
+    let actions = world.node.machine.process_events(events, &world.chain);
+    let classes = actions.into_iter().filter_map(|action| match action {
+        Action::Send(package) => Some(package.class),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(classes), [Class::Routine]);
 }
 
 #[test]

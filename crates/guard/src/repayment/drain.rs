@@ -1,7 +1,7 @@
 //! How much of a claimant's capital may wait for Claims on vaults that cannot be released.
 //!
 //! One unavailable signer ends Releases for all of its vaults. Their value must move to new vaults
-//! through Claims, but capital that fronts withdrawals must not wait for `claim_timeout`.
+//! through Claims, but capital that fronts withdrawals must not wait for a Claim's timeout.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_bridge::presign;

@@ -12,6 +12,7 @@ use super::{Options, Run};
 use crate::check::{Report, list_claims};
 use crate::devnet::NodeId;
 use crate::load::{Load, LoadOptions, Request, RequestKind, Workload};
+use crate::wait::wait_for;
 
 const TRANSFER_RATE: usize = 3_000;
 const LOAD_DURATION: Duration = Duration::from_secs(60);
@@ -19,6 +20,7 @@ const DEPOSIT_COUNT: usize = 100;
 const WITHDRAWAL_COUNT: usize = 500;
 /// Slow enough that fronting within 10 blocks measures the protocol, and not the machine.
 const LOAD_BLOCK_INTERVAL_MS: u64 = 1_000;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 const WAITING_BLOCK_INTERVAL_MS: u64 = 40;
 const MAX_OPERATOR_MEMORY_MIB: u64 = 1_024;
 /// In era 2, it is repaid through Claims, beside the Releases of the others.
@@ -115,7 +117,9 @@ pub(super) async fn wait_until_repaid(run: &Run) -> anyhow::Result<()> {
     let node = run.client.get_nodes().first().context("the network has no node")?;
     let deadline =
         run.base.get_tip_height().await?.add_blocks(claim_blocks + parameters.claim_timeout);
-    while let totals = node.call(&route::GET_TOTALS, &[], &()).await?
+    // A node refuses the query while a demanded checkpoint could become void.
+    let fetch_totals = async || Ok(Some(node.call(&route::GET_TOTALS, &[], &()).await?));
+    while let totals = wait_for("the node returns its totals", QUERY_TIMEOUT, fetch_totals).await?
         && totals.assigned_vaults != Amount::ZERO
     {
         anyhow::ensure!(

@@ -1,4 +1,4 @@
-//! Repayment without `claim_timeout`: the vaults' signers pay their assignee directly.
+//! Repayment without a Claim's timeout: the vaults' signers pay their assignee directly.
 //!
 //! All keys of a vault could always spend it, so this adds no trust. Any signer can refuse, and
 //! the assignee then files its Claim.

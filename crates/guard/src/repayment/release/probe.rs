@@ -1,5 +1,5 @@
 //! Asks the signers whether they would sign, so that a Redeem can avoid the vaults of those that
-//! would not. Finding out from a failed Release would tie up capital for `claim_timeout`.
+//! would not. Finding out from a failed Release would tie up capital for a Claim's timeout.
 
 use std::time::Duration;
 

@@ -128,8 +128,11 @@ fn check_margin(divisor: u32, staged_lengths: RangeInclusive<u8>) {
     let schedule = Schedule { era: Era::Three, divisor, staged_lengths, bought_blocks: Some(400) };
     let outcome = run_schedule(schedule);
     assert!(outcome.min_margin_blocks >= i64::from(MIN_MARGIN_BLOCKS / divisor), "{outcome:?}");
-    assert!(outcome.complete_count > 20_000 / divisor as usize, "{outcome:?}");
-    assert!(outcome.claim_count > outcome.complete_count, "{outcome:?}");
+    assert!(
+        outcome.complete_count > 20_000 / divisor as usize
+            && outcome.claim_count > 100_000 / divisor as usize,
+        "{outcome:?}"
+    );
     assert!(outcome.watcher_fees < WATCHER_CAPITAL / u64::from(divisor), "{outcome:?}");
 }
 
