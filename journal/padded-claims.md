@@ -26,6 +26,8 @@ leaf ─► Claim ─┬─ claim connector ────────────
 | Deadline of a Reject | The earliest height at which any Repay of that index could be valid: 4,320 blocks after Padding 7, or, for an index of an earlier era whose vault is still exposed, 13,685 after the Claim. Otherwise there is none yet. |
 | Order of Rejects | By deadline, and then longest chain first. A Claim with no deadline is rejected too. The watcher reads each chain again every 30 blocks, and submits the Reject again when the chain has grown. |
 | Fees | Half of the Rejects' share is divided among all pending and forecast Rejects, in proportion to their confirmed chain lengths. |
+| Floor | From 30,000 pending slots on, an urgent Reject bids at least twice the last rate that was outbid, halved every 32 blocks, and at most a quarter of its ceiling. |
+| Standing watcher | It also rejects a complete Claim on an index with no known vault, because the registration can come after the timeout. |
 | Claimant | It waits at most 120 blocks after its Redeem for a signer that has a lasting fault. |
 | Broken chain | Only the claim key can spend a link. The claimant then spends its connector, and the ledger refunds it as it does after a Reject. |
 
@@ -56,12 +58,50 @@ A table would also have to be written at a renewal's commit, which may come whil
 An attacker wins a vault if it buys every block until one deadline. The watcher's best policy is an equal bid for each Reject, since the attacker can let the
 expensive ones through. So the attack costs about (blocks of margin) × 300 × (the watcher's coins) / (pending Rejects).
 
-**For an equal number of complete Claims, era 3 is therefore up to ten times cheaper to outbid, and no fee policy can change that.** The margin is 1,080 blocks in place of 10,445.
-But the attacker chooses that number, and it can create vaults of its own. What limits it is slots, and its cheapest attack fills them all, to dilute the bids.
-There the weights help. With `k` = (half of the coins) / (slots for each Reject):
+The goal was that outbidding costs no less than in era 2. **That holds only for an attacker that fills every slot with Claims.** With `k` = (half of the coins) / (slots for each Reject),
+which is 3.6 × 10^10 for a watcher with 8 × 10^10:
 
-| Era | The attacker fills every slot with Claims, and buys | Cost, computed |
-|---|---|---|
-| 2 | blocks 3,240 to 10,950, after which the backlog is too long | 1.22 `k` |
-| 3 | blocks 3,240 to 4,320, at 8 times the bid | 2.30 `k` |
-| 3 | 27,000 blocks at the bid for a bare Claim, and then 4,320 at 8 times that | 3.3 `k` |
+| Era | The attacker | Computed | The fee machine's ceilings | Simulated, windows and coins divided by 10 |
+|---|---|---|---|---|
+| 2 | Fills every slot, and buys blocks 3,240 to 13,685 | 1.44 `k` | 5.10 × 10^10 | 5.35 × 10^9 |
+| 2 | The same until 10,950, after which the backlog is too long | 1.22 `k` | | |
+| 3 | Fills every slot, and buys blocks 3,240 to 4,320 at 8 times the bid | 2.30 `k` | 8.18 × 10^10 | 7.54 × 10^9 |
+| 3 | Buys 27,000 blocks at the bid for a bare Claim, and then 4,320 at 8 times that | 3.3 `k` | | |
+| 3 | Scatters its indexes, and buys every second block at the floor | About 0.75 `k`; era 2 has the same discount | | |
+| 2 | Has only the 121,500 Claims of the third row | 25.8 `k` | | |
+
+The last row is what era 3 gives up. **For an equal number of complete Claims it is about ten times cheaper to outbid, and no fee policy can change that**, because the margin is 1,080 blocks in place of 10,445.
+One operator with 121,500 vaults reaches era 3's lowest price, while era 2's needs 3.3 million Claims, and so 27 stakes. That matters for a watcher with few coins. If exits have
+left it only its bid reserve, `k` is 1.5 × 10^9, and the cheapest attack with stakes falls from about 1.2 × 10^10 to 4.5 × 10^9, which is less than the largest vault. A larger bid reserve
+would raise that, at the cost of slower mass exits. It is not a rule of the era, and it is unchanged.
+
+## Measurements
+
+The simulation `staged_claims` has the real base ledger, transactions, claimant guards and fee machine. The 40 operators stage chains until the Forfeit, complete the longest ones in
+the second absence, and buy the 400 blocks after the watcher's return. It plays no game, and its indexes are dense. `reject_capacity.rs` covers scattered ones, from the measured rate of 64 a block.
+
+| Windows | Staged lengths | Claims | Complete | Least margin |
+|---|---|---|---|---|
+| Default | 1 to 7 | 207,036 | 116,886 | 679 blocks, after the 400 bought ones |
+| Divided by 20 | 1 to 7 | 10,386 | 6,119 | 33, which is 660 |
+| Divided by 20 | Each of 1 to 6 alone | 41,420 to 7,198 | 2,102 to 7,198 | 33 each |
+
+In full blocks an honest repayment costs 10.4 slots' fees, in place of about 2.3. The redeemer still requires a vault to hold 12 slots' fees, so the smallest ones no longer cover a rise in fees.
+
+## What was wrong
+
+A model that did not write the design or the code attacked both.
+
+| Finding | Fix |
+|---|---|
+| A raised bid ended with its Reject. So an attacker could buy two blocks in three at a constant, tiny rate, or seven in eight from Rejects with no deadline, and stage without limit. Era 2 had this too. | The floor. In the test, the attacker bought 42 of 60 blocks without it, and at most 12 with it. |
+| The first floor counted only the Rejects that were still ready. New Paddings could displace all of them in each block. | It counts those of the previous round. |
+| It rose only if a quarter of the Rejects were outbid, so the attacker could take that quarter for free. | A sixteenth, which the number of Paddings allows for. |
+| A standing watcher can learn of a vault 6,456 blocks after its signing, which era 2's timeout happened to cover. | It rejects complete Claims without a known vault. |
+
+The tests found two more wrong guesses.
+
+- A floor for every urgent Reject broke the bound that the node pays at most three times what others pay: it paid 4.9 times. Keeping nearly every block and paying little more than the attacker exclude each
+  other, so the floor applies only to a flood. Its cap limits how far an attacker can drain the watcher with it.
+- The computed costs assume that bids fall as Claims dilute them, but an offered bid never falls. An attacker that simply buys every block pays 9.2 × 10^10 in era 3, and 11.1 × 10^10 in era 2.
+  It does better if it lets one block of Rejects confirm now and then, and the table has that attack.
