@@ -35,6 +35,11 @@ A model that did not write the code found three faults.
 
 An interval may start from a false state, if a quorum signs false digests. That can cost memory and time, and never a wrong result. So a watcher that starts with channels, and thus guards vaults, runs none.
 
+## Cold records
+
+A state from a peer arrives with all its cold records, in files of its own. Intervals therefore grow with the whole state, and not only with the part in memory. The head that results from one
+moves to the previous head's files, as one generation of differences. Otherwise each interval would leave a copy of all cold records on the local disk.
+
 ## A gap in the replica's log
 
 The replica already jumped to a peer's snapshot, but signed no custody, drafted no checkpoint and fronted nothing until it had downloaded the gap. On an old network that is days.

@@ -25,6 +25,18 @@ impl History {
         }));
     }
 
+    /// Prepares the snapshot of a head that descends from a peer's state. Retaining its own files
+    /// would keep a copy of all cold records for each such head.
+    pub(super) fn prepare_foreign_snapshot(&self, state: &mut State) {
+        let head = self.get_head();
+        let result = (state.get_trees_mut().into_iter().zip(head.get_trees()))
+            .try_for_each(|(tree, previous)| tree.continue_cold_files(previous));
+        match result {
+            Ok(()) => self.prepare_snapshot(state),
+            result => self.record_eviction(result),
+        }
+    }
+
     pub(super) fn evict_from_replay(&self, state: &mut State) {
         if let Err(error) = state.update_trees(Tree::evict_replayed_records) {
             tracing::warn!("{}", HistoryError::from_cold_write(error));

@@ -64,9 +64,11 @@ impl History {
         for (height, result) in results {
             self.results.insert_result(height, result);
         }
-        *self.last_save_result.lock() = self.save_head(&interval.state, Kind::Archived);
+        let mut state = interval.state;
+        self.prepare_foreign_snapshot(&mut state);
+        *self.last_save_result.lock() = self.save_head(&state, Kind::Archived);
         *unsaved_step_count = 0;
-        self.replace_head(interval.state);
+        self.replace_head(state);
         Ok(true)
     }
 

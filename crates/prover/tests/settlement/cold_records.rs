@@ -9,10 +9,12 @@ use tovana_ledger::{Queries, VaultStatus, is_cold_record};
 use tovana_protocol::{
     Action, Amount, BaseHeight, Digest, Domain, Era, Payment, PaymentIdentity, PaymentKind, encode,
 };
-use tovana_prover::{ColdStores, History, HistoryError, Position};
+use tovana_prover::{ColdStores, HeightResult, History, HistoryError, Interval, Position, State};
 use tovana_state::{ColdStore, catch_cold_error};
+use tovana_storage::MemoryDisk;
 
 use crate::fixture::Fixture;
+use crate::replay::settle_chain;
 use crate::stories::*;
 
 const SENDER: Actor = Actor::User(4);
@@ -94,6 +96,51 @@ fn restarts_replays_and_the_guest_agree_with_a_history_in_memory() {
         }
     }
     history.scrub_files().unwrap();
+}
+
+#[test]
+fn intervals_from_received_states_continue_the_files_of_the_head() {
+    let mut network = start_funded_era(Era::NEWEST);
+    let heights = [0, 1, 2].map(|round| {
+        run_round(&mut network, round);
+        network.get_height()
+    });
+    let (mut fixture, directory) = (Fixture::new(&network), TempDir::new().unwrap());
+    let peer = settle_chain(&fixture, 100);
+    fixture.disk = MemoryDisk::new(1);
+    let history = open_history(&mut fixture, &directory, 100);
+    settle_until(&history, heights[0]);
+    for end in [heights[1], heights[2]].map(|height| BaseHeight(height.0 - 5)) {
+        let (start, mut bytes) = (peer.export_state(history.get_head().get_height()), Vec::new());
+        let start = start.unwrap();
+        start.send_snapshot(&mut bytes).unwrap();
+        let (expected, stores) = (HeightResult::from_state(&start), history.get_cold_stores());
+        let mut interval =
+            Interval::new(State::receive_snapshot(&bytes[..], expected, stores).unwrap());
+        while interval.get_state().get_height() < end {
+            history.extend_interval(&mut interval).unwrap();
+        }
+        assert!(interval.get_state().settlement.records.has_temporary_cold_files());
+        assert!(history.append_interval(interval).unwrap());
+        settle_until(&history, end.add_blocks(5));
+    }
+    drop(history);
+
+    let history = open_history(&mut fixture, &directory, 100);
+    assert!(history.get_head().get_height().add_blocks(5) >= fixture.tip);
+    for height in (0..=history.get_head().get_height().0).step_by(10).map(BaseHeight) {
+        let [actual, expected] = [&history, &peer].map(|it| it.export_state(height).unwrap());
+        for (actual, expected) in [
+            (actual.settlement.ledger, expected.settlement.ledger),
+            (actual.settlement.records, expected.settlement.records),
+        ] {
+            assert!(actual.iter().eq(expected.iter()), "height {height}");
+        }
+    }
+    for name in ["cold-ledger", "cold-settlement"] {
+        let paths = fs::read_dir(directory.path().join(name)).unwrap().map(|it| it.unwrap().path());
+        assert_eq!(paths.filter(|it| it.extension() == Some("retained".as_ref())).count(), 1);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Moves cold records from memory to a new generation.
 
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::sync::atomic::Ordering;
@@ -61,6 +62,48 @@ impl Tree {
             };
         }
         lineage.store.retain_lineage(&lineage)
+    }
+
+    /// Moves the cold records of this tree to the retained files of `previous`, if that has any, as
+    /// one generation of their differences. It reads all records of both.
+    pub fn continue_cold_files(&mut self, previous: &Self) -> io::Result<()> {
+        let is_retained = |lineage: &&Arc<Lineage>| lineage.is_retained.load(Ordering::Relaxed);
+        let Some(lineage) = previous.cold.lineage.as_ref().filter(is_retained) else {
+            return Ok(());
+        };
+        let _guard = lineage.eviction_lock.lock();
+        let mut view = ColdView {
+            lineage: Some(Arc::clone(lineage)),
+            generation: lineage.get_last_generation(),
+            removed: Arc::default(),
+        };
+        let (generation, mut writer) = (view.generation + 1, lineage.begin_generation()?);
+        let mut has_changes = false;
+        for prefix in Prefix::partition_keys(self.len(), COPIED_ENTRIES_PER_READ) {
+            let (old, new) = (view.list_entries(&prefix)?, self.cold.list_entries(&prefix)?);
+            let mut changes: BTreeMap<_, _> = new
+                .iter()
+                .map(|entry| (to_sort_key(&entry.key), (entry.key, Some(entry))))
+                .collect();
+            for entry in &old {
+                let sort_key = to_sort_key(&entry.key);
+                let (_, replacement) = changes.entry(sort_key).or_insert((entry.key, None));
+                if replacement.is_some_and(|it| it.value == entry.value) {
+                    changes.remove(&sort_key);
+                }
+            }
+            has_changes |= !changes.is_empty();
+            changes.into_values().try_for_each(|(key, entry)| match entry {
+                Some(entry) => writer.append_entry(entry, generation),
+                None => writer.append(Record { key, generation, value: None }),
+            })?;
+        }
+        if has_changes {
+            lineage.finish_generation(writer)?;
+            view.generation = generation;
+        }
+        self.cold = view;
+        Ok(())
     }
 
     /// Whether enough entries were added since the last eviction, which this tree has adopted.
