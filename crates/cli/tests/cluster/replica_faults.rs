@@ -217,19 +217,17 @@ async fn guard_settles_the_last_receipt_without_its_replica_before_it_seals() ->
                 || find_tag_height(&network, start, has_receipt).await?.is_some())
         })
         .await?;
-        devnet.mine_without_absence(margin_blocks + parameters.availability_window).await?;
-        let is_seal = |tag: &Tag| matches!(tag, Tag::Seal(_));
+        let (is_seal, mut next_height) = (|tag: &Tag| matches!(tag, Tag::Seal(_)), start);
         let seal_height = wait_for("the guard seals", TIMEOUT, async || {
-            let tip = devnet.base_admin.mine_blocks(1).await?;
-            wait_for_watcher_status(devnet, "the guard has the tip", |status: &NodeStatus| {
-                status.base_tip_height.0 >= tip
-            })
-            .await?;
-            find_tag_height(&network, start, is_seal).await
+            devnet.mine_without_absence(parameters.confirmations).await?;
+            let seal_height = find_tag_height(&network, next_height, is_seal).await?;
+            next_height = devnet.base.get_tip_height().await?.0;
+            Ok(seal_height)
         });
         let seal_height = seal_height.await?;
         let checkpoint_height = find_tag_height(&network, start, has_receipt).await?;
         assert!(checkpoint_height.is_some_and(|height| height < seal_height));
+        devnet.mine_without_absence(parameters.confirmations).await?;
         anyhow::Ok(())
     };
     tokio::select! {
