@@ -141,3 +141,12 @@ The scenarios `total-outage` and `forked-quorum` run the real nodes.
 
 Two mistakes showed in the tests. The node first named no prefix of a withheld checkpoint that was shorter than its custody log, so the blocks below a conflict waited for another checkpoint. And the simulation first passed without the wait for
 the custody log, because `T` blocks of uptime settle that log anyway. The wait matters only if the watcher's posts are kept out, which the simulation now does.
+
+Each of these ran once with 8 operators, the default parameters, 20,000 accounts, scale 0.1 and seed 50417, in a test build on 32 cores with a load average of about 200. All passed, with no reordered receipt and no operator's loss.
+
+| Scenario | Result | Wall, s | CPU, s | Peak disk, MB |
+|---|---|---|---|---|
+| `total-outage` | Receipts resumed after 42 blocks. | 222 | 256 | 946 |
+| `forked-quorum` | The slowest exit took 2,654 blocks. | 588 | 668 | 736 |
+| `forced-exit --faulty-watcher` | The slowest of 100 exits took 2,652 blocks. | 382 | 332 | 983 |
+| `quorum-loss --faulty-watcher` | Receipts resumed after 3,083 blocks. | 344 | 286 | 1,175 |
