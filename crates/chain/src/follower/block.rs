@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use bitcoin::consensus::{deserialize, encode};
-use bitcoin::{Block, BlockHash, OutPoint, Transaction, Txid, merkle_tree};
+use bitcoin::{Block, BlockHash, OutPoint, Transaction, Txid, Witness, merkle_tree};
 use tovana_keys::key_path::verify_signature;
 use tovana_protocol::base::{FinalizedBlock, OutputKey, TransactionPosition};
 use tovana_protocol::{BaseHeight, Signature};
@@ -15,7 +15,7 @@ use crate::ToProtocol;
 pub struct BaseBlock {
     pub height: BaseHeight,
     pub hash: BlockHash,
-    /// With witnesses.
+    /// With witnesses, unless the follower was started without them.
     pub block: Block,
     /// The txid of each transaction of `block`.
     pub txids: Vec<Txid>,
@@ -49,11 +49,27 @@ impl BaseBlock {
         Ok(Self { height, hash: block.block_hash(), block, txids })
     }
 
+    /// Returns `None` if `bytes` are malformed, or do not match their header.
+    pub(super) fn from_download(
+        height: BaseHeight,
+        bytes: &[u8],
+        keeps_witnesses: bool,
+    ) -> Option<Self> {
+        let mut contents = Self::decode(height, bytes).ok().filter(Self::matches_header)?;
+        if !keeps_witnesses {
+            remove_witnesses(&mut contents.block);
+        }
+        Some(contents)
+    }
+
     /// Whether the header commits to these transactions and their witnesses.
     pub(super) fn matches_header(&self) -> bool {
+        self.matches_merkle_root() && self.block.check_witness_commitment()
+    }
+
+    pub(super) fn matches_merkle_root(&self) -> bool {
         let root = merkle_tree::calculate_root(self.txids.iter().map(|txid| txid.to_raw_hash()));
         root == Some(self.block.header.merkle_root.to_raw_hash())
-            && self.block.check_witness_commitment()
     }
 
     /// Returns each transaction with its txid and position.
@@ -91,6 +107,11 @@ impl FinalBlock {
         };
         verify_finality(&finality, key).then_some(Self { finality, contents })
     }
+}
+
+pub(super) fn remove_witnesses(block: &mut Block) {
+    let inputs = block.txdata.iter_mut().flat_map(|transaction| &mut transaction.input);
+    inputs.for_each(|input| input.witness = Witness::new());
 }
 
 pub(super) fn verify_finality(finality: &FinalizedBlock, key: OutputKey) -> bool {

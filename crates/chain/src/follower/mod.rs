@@ -60,8 +60,30 @@ impl Follower {
         finality_key: OutputKey,
         directory: &Path,
     ) -> Result<Self, StoreError> {
+        Self::open_state(client, genesis_hash, finality_key, directory, true).await
+    }
+
+    /// Like [`Self::start_with`], for a process that reads no witness. The witnesses of one game
+    /// take 7.7 MB.
+    pub async fn start_without_witnesses(
+        client: BaseClient,
+        genesis_hash: BlockHash,
+        finality_key: OutputKey,
+        directory: &Path,
+    ) -> Result<Self, StoreError> {
+        Self::open_state(client, genesis_hash, finality_key, directory, false).await
+    }
+
+    async fn open_state(
+        client: BaseClient,
+        genesis_hash: BlockHash,
+        finality_key: OutputKey,
+        directory: &Path,
+        keeps_witnesses: bool,
+    ) -> Result<Self, StoreError> {
         let directory = directory.to_owned();
-        let open = move || State::open(client, genesis_hash, finality_key, directory);
+        let open =
+            move || State::open(client, genesis_hash, finality_key, directory, keeps_witnesses);
         let state = Arc::new(run_blocking(open).await?);
         let stored_heights = state.view.read().get_heights();
         let task = TaskGuard::spawn(Arc::clone(&state).run());

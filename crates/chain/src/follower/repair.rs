@@ -13,7 +13,6 @@ use bitcoin::hashes::Hash;
 use tovana_base_client::MAX_REORG_DEPTH;
 use tovana_base_client::stream::Frame;
 use tovana_protocol::BaseHeight;
-use tovana_protocol::base::OutputKey;
 
 use super::index::RecentIndex;
 use super::state::{STORE_DIRECTORY, State};
@@ -52,13 +51,13 @@ impl Replacement {
         })
     }
 
-    fn apply_frame(&mut self, frame: Frame, finality_key: OutputKey) -> Result<(), SyncError> {
+    fn apply_frame(&mut self, frame: Frame, state: &State) -> Result<(), SyncError> {
         match frame {
             Frame::Block { height, bytes }
                 if height.abs_diff(self.next_height.0) <= MAX_REORG_DEPTH =>
             {
-                let block = BaseBlock::decode(BaseHeight(height), &bytes).ok();
-                let block = block.filter(BaseBlock::matches_header);
+                let block =
+                    BaseBlock::from_download(BaseHeight(height), &bytes, state.keeps_witnesses);
                 self.unfinalized
                     .insert(height, block.ok_or(SyncError::Malformed(BaseHeight(height)))?);
                 Ok(())
@@ -66,8 +65,8 @@ impl Replacement {
             Frame::Block { height, .. } => Err(SyncError::Disconnected(BaseHeight(height))),
             Frame::Finality { height, signature } => {
                 let contents = self.unfinalized.remove(&height).map(Arc::new);
-                let block =
-                    contents.and_then(|block| FinalBlock::verify(block, signature, finality_key));
+                let block = contents
+                    .and_then(|block| FinalBlock::verify(block, signature, state.finality_key));
                 self.append_block(&block.ok_or(SyncError::Finality(BaseHeight(height)))?)
             }
             Frame::Tip { .. } => Ok(()),
@@ -111,10 +110,12 @@ impl State {
 
     pub(super) async fn scrub_store(self: &Arc<Self>, pause_factor: u32) -> Result<(), StoreError> {
         let end = self.view.read().get_first_unfinalized_height().0;
+        let has_witnesses = self.keeps_witnesses;
         for start in (0..end).step_by(SCRUB_BATCH_BLOCKS as usize).rev() {
             let mut heights = (start..end.min(start + SCRUB_BATCH_BLOCKS)).map(BaseHeight);
-            let verify =
-                move |store: &Store| heights.try_for_each(|height| store.verify_block(height));
+            let verify = move |store: &Store| {
+                heights.try_for_each(|height| store.verify_block(height, has_witnesses))
+            };
             self.scrub_batch(pause_factor, verify).await?;
         }
         for first_byte in 0..=u8::MAX {
@@ -174,7 +175,7 @@ impl State {
                     return Ok(None);
                 }
             }
-            replacement.apply_frame(frame, self.finality_key)?;
+            replacement.apply_frame(frame, self)?;
         }
         Ok(Some(replacement))
     }

@@ -24,6 +24,7 @@ pub(super) struct State {
     pub genesis_hash: BlockHash,
     pub finality_key: OutputKey,
     pub directory: PathBuf,
+    pub keeps_witnesses: bool,
     /// `None` after a repair closed the old files and failed to open the new ones. A thread that needs
     /// both locks takes this one before `view`.
     pub store: RwLock<Option<Store>>,
@@ -41,6 +42,7 @@ impl State {
         genesis_hash: BlockHash,
         finality_key: OutputKey,
         directory: PathBuf,
+        keeps_witnesses: bool,
     ) -> Result<Self, StoreError> {
         halt::check_evidence(&directory)?;
         let store_directory = directory.join(STORE_DIRECTORY);
@@ -62,6 +64,7 @@ impl State {
             genesis_hash,
             finality_key,
             directory,
+            keeps_witnesses,
             store: RwLock::new(Some(store)),
             view: RwLock::new(view),
             heights: watch::Sender::new(heights),

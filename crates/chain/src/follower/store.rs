@@ -9,14 +9,15 @@ use std::sync::Arc;
 
 use bitcoin::consensus::{Decodable, serialize};
 use bitcoin::{OutPoint, Transaction, Txid, Witness};
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
 use parking_lot::Mutex;
 use tovana_protocol::base::{self, FinalizedBlock, TransactionPosition};
-use tovana_protocol::{BaseHeight, FormatVersion, encode};
+use tovana_protocol::{BaseHeight, encode};
 use tovana_storage::{create_atomically, verify_manifests};
 
+use super::block::remove_witnesses;
 use super::index::RecentIndex;
 use super::{BaseBlock, Confirmation, FinalBlock};
 use crate::{StoreError, ToBitcoin, ToProtocol, rotate_full_memtable};
@@ -35,9 +36,17 @@ const MAX_DECODED_BLOCKS: usize = 4;
 /// Stored in each index, so that it changes atomically with the rows. No other key is this short.
 const UNINDEXED_HEIGHT_KEY: &[u8] = b"unindexed-height";
 
+/// The first field of a row of `blocks`.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum BlockFormat {
+    Whole,
+    /// The block's witnesses are only in `witnesses`.
+    WithoutWitnesses,
+}
+
 pub(super) struct Store {
     database: Database,
-    /// Big-endian height to format version, finality record and serialized block.
+    /// Big-endian height to [`BlockFormat`], finality record and serialized block.
     blocks: Keyspace,
     /// Position to transaction without witnesses, for large blocks only.
     transactions: Keyspace,
@@ -81,8 +90,10 @@ impl Store {
     }
 
     pub fn append_block(&self, block: &FinalBlock) -> Result<(), StoreError> {
-        let record =
-            [encode(&(FormatVersion::V1, block.finality)), serialize(&block.block)].concat();
+        let build_record = |format: BlockFormat, contents: &bitcoin::Block| {
+            [encode(&(format, block.finality)), serialize(contents)].concat()
+        };
+        let mut record = build_record(BlockFormat::Whole, &block.block);
         // A reader takes a missing row for the end of the block, so the rows are written atomically.
         let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
         if record.len() > MAX_UNSPLIT_BLOCK_BYTES {
@@ -93,6 +104,9 @@ impl Store {
                     transaction.input.iter().map(|input| serialize(&input.witness)).collect();
                 batch.insert(&self.witnesses, key, witnesses.concat());
             }
+            let mut stripped = block.block.clone();
+            remove_witnesses(&mut stripped);
+            record = build_record(BlockFormat::WithoutWitnesses, &stripped);
         }
         batch.insert(&self.blocks, block.height.0.to_be_bytes(), record);
         batch.commit()?;
@@ -128,8 +142,8 @@ impl Store {
             return Ok(Some(block));
         }
         let Some(record) = self.blocks.get(height.0.to_be_bytes())? else { return Ok(None) };
-        let block = decode_block(&record)?;
-        if record.len() <= MAX_UNSPLIT_BLOCK_BYTES {
+        let (format, block) = self.decode_block(&record)?;
+        if format == BlockFormat::Whole && record.len() <= MAX_UNSPLIT_BLOCK_BYTES {
             let mut blocks = self.decoded_blocks.lock();
             blocks.truncate(MAX_DECODED_BLOCKS - 1);
             blocks.push_front(block.clone());
@@ -173,20 +187,36 @@ impl Store {
         };
         let stripped =
             self.get_transaction(position)?.ok_or(StoreError::Corrupt("base transaction"))?;
-        let (mut transaction, mut witnesses) = (stripped.to_bitcoin(), &row[..]);
-        for input in &mut transaction.input {
-            input.witness = Witness::consensus_decode(&mut witnesses)
-                .map_err(|_| StoreError::Corrupt("witness"))?;
-        }
+        let mut transaction = stripped.to_bitcoin();
+        attach_witnesses(&mut transaction, &row)?;
         Ok(Some(transaction))
     }
 
+    fn decode_block(&self, mut record: &[u8]) -> Result<(BlockFormat, FinalBlock), StoreError> {
+        let mut decode = || {
+            let (format, finality): (BlockFormat, FinalizedBlock) =
+                BorshDeserialize::deserialize(&mut record).ok()?;
+            Some((format, finality, BaseBlock::decode(finality.height, record).ok()?))
+        };
+        let (format, finality, mut contents) = decode().ok_or(StoreError::Corrupt("base block"))?;
+        if format == BlockFormat::WithoutWitnesses {
+            for (index, transaction) in (0..).zip(&mut contents.block.txdata) {
+                let key =
+                    build_position_key(TransactionPosition { height: finality.height, index });
+                let row = self.witnesses.get(key)?.ok_or(StoreError::Corrupt("witness"))?;
+                attach_witnesses(transaction, &row)?;
+            }
+        }
+        Ok((format, FinalBlock { finality, contents: Arc::new(contents) }))
+    }
+
     /// Checks a block that must be stored, and that each table has the rows of its last transaction.
-    pub fn verify_block(&self, height: BaseHeight) -> Result<(), StoreError> {
+    pub fn verify_block(&self, height: BaseHeight, has_witnesses: bool) -> Result<(), StoreError> {
         let record = self.blocks.get(height.0.to_be_bytes())?;
-        let block = decode_block(record.as_deref().unwrap_or_default())?;
-        let mut is_intact =
-            block.hash.to_protocol() == block.finality.hash && block.matches_header();
+        let (_, block) = self.decode_block(record.as_deref().unwrap_or_default())?;
+        let matches_header =
+            if has_witnesses { block.matches_header() } else { block.matches_merkle_root() };
+        let mut is_intact = block.hash.to_protocol() == block.finality.hash && matches_header;
         if let Some((outpoint, txid, position)) = block.list_spends().last()
             && height < self.get_unindexed_height()?
         {
@@ -207,7 +237,8 @@ impl Store {
     }
 
     pub fn get_last_block(&self) -> Result<Option<FinalBlock>, StoreError> {
-        self.blocks.last_key_value().map(|row| decode_block(&row.value()?)).transpose()
+        let Some(row) = self.blocks.last_key_value() else { return Ok(None) };
+        Ok(Some(self.decode_block(&row.value()?)?.1))
     }
 
     pub fn get_confirmation(&self, txid: &Txid) -> Result<Option<Confirmation>, StoreError> {
@@ -267,14 +298,12 @@ fn read_row<T: BorshDeserialize>(index: &Keyspace, key: &[u8]) -> Result<Option<
     row.map_err(|_| StoreError::Corrupt("base transaction index row"))
 }
 
-fn decode_block(mut record: &[u8]) -> Result<FinalBlock, StoreError> {
-    let mut decode = || {
-        let (FormatVersion::V1, finality): (_, FinalizedBlock) =
-            BorshDeserialize::deserialize(&mut record).ok()?;
-        let contents = Arc::new(BaseBlock::decode(finality.height, record).ok()?);
-        Some(FinalBlock { finality, contents })
-    };
-    decode().ok_or(StoreError::Corrupt("base block"))
+fn attach_witnesses(transaction: &mut Transaction, mut row: &[u8]) -> Result<(), StoreError> {
+    for input in &mut transaction.input {
+        input.witness =
+            Witness::consensus_decode(&mut row).map_err(|_| StoreError::Corrupt("witness"))?;
+    }
+    Ok(())
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -287,6 +316,49 @@ mod tests {
     fn count_read_bytes() -> u64 {
         let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
         counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    }
+
+    fn build_final_block(contents: &bitcoin::Block) -> FinalBlock {
+        let height = BaseHeight(0);
+        let contents = Arc::new(BaseBlock::decode(height, &serialize(contents)).unwrap());
+        let (hash, signature) = (contents.hash.to_protocol(), tovana_protocol::Signature([0; 64]));
+        let finality = FinalizedBlock { height, hash, transaction_count: 1, signature };
+        FinalBlock { finality, contents }
+    }
+
+    #[test]
+    fn block_that_commits_to_missing_witnesses_is_intact_only_in_a_store_without_them() {
+        let parent = tempfile::tempdir().unwrap();
+        let store = Store::open(&parent.path().join("store")).unwrap();
+        let mut contents = bitcoin::constants::genesis_block(bitcoin::Network::Regtest);
+        let commitment = [&[0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed][..], &[0; 32]].concat();
+        contents.txdata[0].output[0].script_pubkey = commitment.into();
+        contents.header.merkle_root = contents.compute_merkle_root().unwrap();
+        store.append_block(&build_final_block(&contents)).unwrap();
+        store.verify_block(BaseHeight(0), false).unwrap();
+        assert!(store.verify_block(BaseHeight(0), true).unwrap_err().is_corruption());
+    }
+
+    #[test]
+    fn witnesses_of_a_large_block_are_stored_once_and_their_loss_is_detected() {
+        let parent = tempfile::tempdir().unwrap();
+        let store = Store::open(&parent.path().join("store")).unwrap();
+        let mut contents = bitcoin::constants::genesis_block(bitcoin::Network::Regtest);
+        contents.txdata[0].input[0].witness.push(vec![7; 2 * MAX_UNSPLIT_BLOCK_BYTES]);
+        let (block, bytes) = (build_final_block(&contents), serialize(&contents));
+        let (height, finality) = (block.height, block.finality);
+        store.append_block(&block).unwrap();
+        assert!(store.blocks.get([0; 4]).unwrap().unwrap().len() < 1_000);
+        assert_eq!(store.get_block(height).unwrap().as_ref(), Some(&block));
+
+        let position = TransactionPosition { height, index: 0 };
+        store.witnesses.remove(build_position_key(position)).unwrap();
+        assert!(store.get_transaction_with_witnesses(position).unwrap_err().is_corruption());
+
+        // Earlier releases stored the whole block.
+        let record = [encode(&(tovana_protocol::FormatVersion::V1, finality)), bytes].concat();
+        store.blocks.insert([0; 4], record).unwrap();
+        assert_eq!(store.get_block(height).unwrap(), Some(block));
     }
 
     #[test]

@@ -135,7 +135,7 @@ impl State {
     }
 
     fn apply_block(&self, height: BaseHeight, bytes: &[u8]) -> Result<(), SyncError> {
-        let block = BaseBlock::decode(height, bytes).ok().filter(BaseBlock::matches_header);
+        let block = BaseBlock::from_download(height, bytes, self.keeps_witnesses);
         let block = block.ok_or(SyncError::Malformed(height))?;
         let mut view = self.view.write();
         // A reconnected stream repeats the unfinalized blocks.

@@ -3,7 +3,7 @@ use std::time::Duration;
 use tovana_base::{BaseNode, Congestion, Reorg};
 use tovana_chain::{Confirmation, Follower, ToBitcoin, ToProtocol, fund_transaction};
 use tovana_protocol::BaseHeight;
-use tovana_protocol::base::{Tag, TransactionPosition};
+use tovana_protocol::base::{OutputKey, Tag, TransactionPosition};
 
 use crate::fixture::{Fixture, get_graph_key, get_wallet_key, presign, start_follower};
 
@@ -117,4 +117,21 @@ async fn transactions_of_small_and_large_blocks_are_read_from_disk() {
         assert_eq!(read_transaction(position).unwrap().compute_txid(), txid.to_protocol());
         assert_eq!(read_transaction(TransactionPosition { index: 2, ..position }), None);
     }
+}
+
+#[tokio::test]
+async fn follower_without_witnesses_has_the_same_transactions() {
+    let fixture = Fixture::start().await;
+    let expected = presign(fixture.get_root(0), 0, 1);
+    fixture.client.broadcast(&expected).await.unwrap();
+    let tip = fixture.mine_blocks(100).await;
+    let (config, directory) = (&fixture.config, tempfile::tempdir().unwrap());
+    let key = OutputKey(config.finality_key.get_public_key().serialize());
+    let (client, hash) = (fixture.client.clone(), config.genesis.block_hash());
+    let follower =
+        Follower::start_without_witnesses(client, hash, key, directory.path()).await.unwrap();
+    follower.wait_for_tip(tip).await;
+    let actual = follower.get_transaction(&expected.compute_txid()).unwrap().unwrap();
+    assert!(actual.input[0].witness.is_empty() && !expected.input[0].witness.is_empty());
+    assert_eq!(actual.to_protocol(), expected.to_protocol());
 }

@@ -15,7 +15,7 @@ use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tovana_archive::Archive;
-use tovana_chain::{BaseClient, Follower};
+use tovana_chain::{BaseClient, Follower, ToBitcoin as _};
 use tovana_guard::side_chain::LogId;
 use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey, Segment, encode};
 use tovana_replica::{ConsensusConfig, GenesisLoader, Interceptor, Peer, Replica};
@@ -185,7 +185,11 @@ pub async fn open_replica(
     let genesis = Arc::new(config.network.genesis.clone());
     let client =
         BaseClient::with_key(&config.network.base_url, config.network.genesis.base_finality_key);
-    let base = Follower::start(client, &genesis, &follower_directory).await?;
+    let (genesis_hash, finality_key) =
+        (genesis.base_genesis_hash.to_bitcoin(), genesis.base_finality_key);
+    let base =
+        Follower::start_without_witnesses(client, genesis_hash, finality_key, &follower_directory)
+            .await?;
     let key = SecretKey::from_seed(config.identity_seed);
     let network_id = genesis.compute_network_id();
     let replica_config = tovana_replica::Config {
