@@ -66,6 +66,9 @@ Now a large block's record has no witnesses, and the replica, which reads none, 
 The first version made the replica's scrub fail, and download the chain again and again. We had assumed that the library accepts a block with no witnesses at all, but it does not if the coinbase commits to them.
 The scenario passed, and only the 224 CPU seconds of one replica showed it.
 
+The table's second column is from that version. With the fix, on a later commit and at a load of 600 to 950, the directory had 382 MiB and a replica 191. That run defeated every claim, but **failed** the scenario,
+with a margin of 16 blocks of 200 ms. The two earlier runs had 22.
+
 ## The surge
 
 `bridge-surge --operators 4 --accounts 10000 --scale 0.1 --slowdown 2` credited 833 deposits within 7 blocks, and fronted 4,167 withdrawals within 10. It used 3.2% of the base slots:
