@@ -100,7 +100,7 @@ async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
 #[tokio::test(flavor = "multi_thread")]
 async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
     let mut fixture = Fixture::acquire().await;
-    let silence_timeout = 60;
+    let silence_timeout = 120;
     fixture.options.parameters = Parameters { silence_timeout, ..Parameters::default() };
     let mut config = fixture.options.build_devnet_config();
     config.has_challenging_operators = false;
@@ -109,7 +109,13 @@ async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
         run.set_block_interval(200).await?;
         let vault = deposit_vault(run, 0, &[ASSIGNEE, FAULTY]).await?;
         run.devnet.base_admin.set_block_interval(None).await?;
+        let earliest_drain_height = run.base.get_tip_height().await?.add_blocks(silence_timeout);
         assert!(!collect_vault(run, 0, &vault).await?);
+        let status = run.devnet.connect_admin(ASSIGNEE).get_node_status().await?;
+        assert!(status.unavailable_signers.contains(&run.devnet.get_address(FAULTY)));
+        assert!(
+            status.drained_signers.is_empty() || status.base_tip_height >= earliest_drain_height
+        );
         let mut has_conflict = false;
         wait_until("the assignee claims a vault with its spare capital", TIMEOUT, async || {
             // Its first deposit can never confirm, as after the revocation of a permit.
@@ -119,8 +125,6 @@ async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
         })
         .await?;
         let chain = run.read_final_chain().await?;
-        let claims = list_claims(&chain);
-        assert!(claims[1].height >= claims[0].height.add_blocks(silence_timeout));
         let replacement = chain.get_output(list_vault_outpoints(&chain).last().unwrap()).unwrap();
         let mut signers = run.devnet.network.genesis.members.clone();
         signers.retain(|member| member.address != run.devnet.get_address(FAULTY));
