@@ -65,5 +65,5 @@ A payout that the ledger refuses behind other nonces is found only by the mempoo
 ## Wrong guesses
 
 - Seconds of latency across regions looked like a limit on one sender's nonces. The mempools held only 400 to 2,000 operations and refused none, and the same setup met the target once cores were free.
-- A nonce that the nodes refused as used was first not counted as a gap. The simulation's false refusals then left a nonce that nothing filled, and at a fault rate of 20% the test did not end in 8 minutes. Now every unused reservation is a gap until a read of the account shows otherwise. The test was lowered to 5% at the same time, which hid whether that was the cause. It runs at 20% again, where 35 seeds each ended within 3.1 s of simulated time, and it now fails after 60 s.
+- A nonce that the nodes refused as used was first not counted as a gap. The simulation's false refusals then left a nonce that nothing filled, and at a fault rate of 20% the test did not end in 8 minutes. Now every unused reservation is a gap until a read of the account shows otherwise. The test was lowered to 5% at the same time, which hid whether that was the cause. It runs at 20% again, where 35 seeds each ended within 3.1 s of simulated time, and it now fails after 60 s. With that bug planted again, it fails at 5% already.
 - The queue for the nonce lock was not enough. The waiting process got its turn with the nonce that it had read before the wait, lost it, and queued again: 9.9 s in the simulation. It now reads the account after any wait for the lock.
