@@ -1,6 +1,8 @@
 //! Times native settlement and the prover's worst queries at peak load, with 2,000,000 accounts.
 //!
 //! `cargo run --release -p tovana-prover --example replay_benchmark [MINUTES_OF_HISTORY]`
+//!
+//! The parallel replay has one interval for each 10 minutes, so it takes 80 to use 32 cores.
 
 #[path = "../tests/settlement/archive.rs"]
 mod archive;
@@ -18,7 +20,9 @@ use tovana_protocol::{
     Action, Address, Amount, BaseHeight, ERA_1_PROGRAM_ROOT, Era, MAX_SEGMENT_OPERATIONS,
     Operation, Segment, SignedAction, encode,
 };
-use tovana_prover::{ColdStores, History, Prover, State};
+use tovana_prover::{
+    ColdStores, HeightResult, History, Interval, Prover, State, run_on_own_threads,
+};
 use tovana_state::{Store, Tree};
 use tovana_storage::FileSystem;
 
@@ -29,6 +33,8 @@ const CHECKPOINT_MINUTES: u64 = 10;
 const CHECKPOINT_TRANSFERS: u64 = 3_000 * 60 * CHECKPOINT_MINUTES;
 /// The digests that one stage of step bisection asserts.
 const ARITY: u64 = 16;
+/// As in the guard.
+const CORES_PER_INTERVAL: usize = 4;
 
 fn measure_time<T>(label: &str, run: impl FnOnce() -> T) -> T {
     let start = Instant::now();
@@ -98,7 +104,51 @@ fn main() -> Result<(), Box<dyn Error>> {
         let heights = history.get_head().get_height().0..tip.0;
         heights.into_iter().try_for_each(|_| history.settle_next_height().map(drop))
     })?;
-    measure_moves(&history, height)
+    measure_moves(&history, height)?;
+
+    let (archive, directory) = (Arc::new(TestArchive::new(&network, false)), tempfile::tempdir()?);
+    let disk = Arc::new(FileSystem::new(directory.path()));
+    let load_genesis = Box::new(move || Ok(genesis_state.clone()));
+    let empty_history = History::open(disk, archive, load_genesis, ColdStores::default())?;
+    measure_parallel_replay(&history, &empty_history, checkpoint_count * CHECKPOINT_TRANSFERS)
+}
+
+/// Replays each checkpoint from a state of `peer`, and verifies every signature, as a new cosigning
+/// watcher does. It leaves out the network and the storing of segments.
+fn measure_parallel_replay(
+    peer: &History,
+    history: &History,
+    transfer_count: u64,
+) -> Result<(), Box<dyn Error>> {
+    let (mut jobs, mut start) = (Vec::new(), BaseHeight(0));
+    for end in (1..=peer.get_head().get_height().0).map(BaseHeight) {
+        if peer.get_step_count(end)? >= CHECKPOINT_TRANSFERS {
+            let (state, mut bytes) = (peer.export_state(start)?, Vec::new());
+            state.send_snapshot(&mut bytes)?;
+            jobs.push((bytes, HeightResult::from_state(&state), end));
+            start = end;
+        }
+    }
+    let run_interval = |(bytes, expected, end): &(Vec<u8>, HeightResult, BaseHeight)| {
+        let state = State::receive_snapshot(&bytes[..], *expected, history.get_cold_stores());
+        let mut interval = Interval::new(state.unwrap());
+        while interval.get_state().get_height() < *end {
+            history.extend_interval(&mut interval).unwrap();
+        }
+        interval
+    };
+    let start_time = Instant::now();
+    std::thread::scope(|scope| {
+        let spawn =
+            |job| scope.spawn(move || run_on_own_threads(CORES_PER_INTERVAL, || run_interval(job)));
+        for thread in Vec::from_iter(jobs.iter().map(spawn)) {
+            assert!(history.append_interval(thread.join().unwrap()).unwrap());
+        }
+    });
+    let rate = transfer_count as f64 / start_time.elapsed().as_secs_f64();
+    assert_eq!(history.get_head().compute_digest(), peer.get_digest(start)?);
+    println!("parallel replay of {} intervals: {rate:.0} transfers a second", jobs.len());
+    Ok(())
 }
 
 /// Each move starts with a new prover. `height` executes a whole checkpoint.
