@@ -42,7 +42,7 @@ async fn empty_nodes_start_from_a_signed_snapshot_unless_they_cosign() -> Result
     prune_one_vault(&devnet).await?;
     join_as_standing_watcher(&mut devnet).await?;
     restore_operator(&mut devnet).await?;
-    restore_cosigning_watcher(&devnet).await
+    restore_cosigning_watcher(&mut devnet).await
 }
 
 async fn has_graph(devnet: &Devnet, node: NodeId, vault: &Vault) -> Result<bool> {
@@ -197,10 +197,20 @@ async fn assert_old_offer_refused(devnet: &Devnet) -> Result<()> {
 }
 
 /// Its replay passes through ledgers in which the pruned vault is live.
-async fn restore_cosigning_watcher(devnet: &Devnet) -> Result<()> {
+async fn restore_cosigning_watcher(devnet: &mut Devnet) -> Result<()> {
     let log_file = devnet.config.get_log_file(WATCHER);
     devnet.kill_nodes(&[WATCHER]);
     devnet.erase_data(WATCHER)?;
+    devnet.config.misbehaviours.insert(WATCHER, format!("{WITHOUT_REPLAY},settlement"));
+    devnet.start_node(WATCHER)?;
+    wait_until("the cosigning watcher asks for no snapshot", TIMEOUT, async || {
+        Ok(fs::read_to_string(&log_file)?.contains("this watcher has cosigned"))
+    })
+    .await?;
+
+    devnet.kill_nodes(&[WATCHER]);
+    devnet.erase_data(WATCHER)?;
+    devnet.config.misbehaviours.remove(&WATCHER);
     devnet.start_node(WATCHER)?;
     let status = wait_for_status(devnet, WATCHER, "signs again", |it| it.is_signing).await?;
     assert_eq!((status.skipped_blocks, status.missing_graph_count), (0, 0));
