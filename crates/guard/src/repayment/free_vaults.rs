@@ -150,7 +150,7 @@ impl FreeVaults {
     }
 
     /// Selects up to `max_count` vaults that `balance` covers: by priority, then largest first, so
-    /// that a repayment takes few base slots. Vaults that are due for [merging] come before those.
+    /// that a repayment takes few base slots. Vaults that are due for a merge come before those.
     pub fn select_vaults(
         &self,
         ledger: &impl Queries,
