@@ -53,5 +53,8 @@ That conversion is a calculation, and leaves out the loading of snapshots. The i
 
 ## What is left
 
+The goal of 500,000 transfers a second on 32 cores is not measured. `replay_benchmark 80` runs eight intervals in one process, without the network. With two intervals, in the
+development profile and at a load average of 300, it gave 113,000.
+
 The base chain is still downloaded from block 0, twice. Replaying 19,284 idle blocks took 13 s, which would be half an hour after five years if all of it were that download.
 A replica that has rolled back from a fork jumps no more.
