@@ -43,6 +43,8 @@ pub struct DevnetConfig {
     pub side_block_interval: Option<Duration>,
     /// Overrides the nodes' tuning of that name.
     pub snapshot_interval_operations: Option<u64>,
+    /// Overrides the nodes' option of that name.
+    pub max_replay_blocks: Option<u32>,
     /// `max_vault_amount` is raised if the starting balances would need too many vaults.
     pub parameters: Parameters,
     /// The rules of a new devnet. `None` is era 1.
@@ -83,6 +85,7 @@ impl DevnetConfig {
             block_interval: Some(Duration::from_secs(1)),
             side_block_interval: None,
             snapshot_interval_operations: None,
+            max_replay_blocks: None,
             parameters: Parameters::default(),
             era_2: build_era_parameters(Era::NEWEST),
             upgrades_on_resume: false,

@@ -175,8 +175,12 @@ impl DevnetConfig {
             format!("network = \"../genesis/{NETWORK_FILE_NAME}\"\nkey_file = \"node.key\"\n");
         let mut text = format!(
             "{header}data_dir = \"data\"\nlisten = \"{api}\"\np2p_listen = \"{p2p}\"\n\
-             admin_listen = \"{admin}\"\n\n[tuning]\n"
+             admin_listen = \"{admin}\"\n"
         );
+        if let Some(count) = self.max_replay_blocks {
+            text += &format!("max_replay_blocks = {count}\n");
+        }
+        text += "\n[tuning]\n";
         if let Some(interval) = self.side_block_interval {
             text += &format!("block_interval_ms = {}\n", interval.as_millis());
         }

@@ -219,6 +219,10 @@ impl Devnet {
         self.processes.lock().get(&node)?.read_peak_memory_bytes()
     }
 
+    pub fn read_cpu_time(&self, node: NodeId) -> Option<Duration> {
+        self.processes.lock().get(&node)?.read_cpu_time()
+    }
+
     /// Completes when a node exits that was not killed through this devnet.
     pub async fn wait_for_crash(&self) -> anyhow::Error {
         loop {

@@ -80,6 +80,20 @@ impl NodeProcess {
         let replica_kib: u64 = self.find_replica_pid().and_then(read_peak_kib).unwrap_or(0);
         Some((read_peak_kib(self.get_pid())? + replica_kib) * 1024)
     }
+
+    /// Returns the CPU time of both processes, on systems with Linux's `/proc`.
+    pub fn read_cpu_time(&self) -> Option<Duration> {
+        let read_time = |pid: Pid| {
+            let status =
+                std::fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok()?;
+            // The user and system times, in ticks of 10 ms, follow the 11 fields after the name.
+            let ticks = status.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+            ticks
+                .map(|it| Some(Duration::from_millis(10 * it.parse::<u64>().ok()?)))
+                .sum::<Option<Duration>>()
+        };
+        Some(read_time(self.get_pid())? + read_time(self.find_replica_pid()?)?)
+    }
 }
 
 impl Drop for NodeProcess {

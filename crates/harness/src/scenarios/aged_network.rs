@@ -28,11 +28,13 @@ use crate::wait::{wait_for, wait_until};
 
 const COLD_RECORD_COUNT: usize = 50_000_000;
 const TRANSFER_RATE: usize = 3_000;
-const LOAD_DURATION: Duration = Duration::from_secs(120);
-const BRIDGE_REQUEST_COUNT: usize = 20;
+const LOAD_DURATION: Duration = Duration::from_secs(60);
+const BRIDGE_REQUEST_COUNT: f64 = 20.0;
 const SAMPLE_COUNT: usize = 20;
 const LOAD_BLOCK_INTERVAL_MS: u64 = 1_000;
 const WAITING_BLOCK_INTERVAL_MS: u64 = 100;
+/// Makes the standing watcher download a snapshot, as it would after years.
+const MAX_REPLAY_BLOCKS: u32 = 100;
 const OPERATOR: NodeId = NodeId::Operator(0);
 const STANDING_WATCHER: NodeId = NodeId::Watcher(1);
 
@@ -43,6 +45,8 @@ const MAX_JOIN_DURATION: Duration = Duration::from_secs(3_600);
 #[derive(Default)]
 struct Measurements {
     peak_memory_bytes: u64,
+    /// From the start of the load until it has settled.
+    cpu_time: Duration,
     restart_duration: Duration,
     join_duration: Duration,
 }
@@ -54,6 +58,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
         &Options { operator_count: 1, parameters: build_short_parameters(), ..options.clone() };
     let mut config = options.build_devnet_config();
     config.spare_watcher_count = 1;
+    config.max_replay_blocks = Some(MAX_REPLAY_BLOCKS);
     let shard_count =
         options.scale_count(COLD_RECORD_COUNT).div_ceil(SHARD_RECORD_COUNT as usize) as u32;
     config.aged_shard_count = shard_count;
@@ -65,6 +70,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let memory_mib = last_peak.unwrap_or_default().max(measured.peak_memory_bytes >> 20);
     report.add_measurement("cold_record_count", u64::from(shard_count) * SHARD_RECORD_COUNT);
     report.add_measurement("operator_peak_memory_mib", memory_mib);
+    report.add_measurement("operator_cpu_seconds", measured.cpu_time.as_secs_f64());
     report.add_measurement("restart_seconds", measured.restart_duration.as_secs_f64());
     report.add_measurement("watcher_join_seconds", measured.join_duration.as_secs_f64());
     let is_complete = report.timeout_count == Some(0) && report.refused_count == Some(0);
@@ -89,11 +95,14 @@ async fn run_script(
     measured: &mut Measurements,
 ) -> anyhow::Result<()> {
     check_old_records(run, shard_count, OPERATOR).await?;
+    let read_cpu_time = || run.devnet.read_cpu_time(OPERATOR).unwrap_or_default();
+    let start_cpu_time = read_cpu_time();
     run_load(run).await?;
     // The load settles, so the guard has executed it too.
     run.set_block_interval(WAITING_BLOCK_INTERVAL_MS).await?;
-    run.wait_for_blocks(3 * run.get_parameters().availability_window).await?;
+    run.wait_for_blocks(4 * run.get_parameters().availability_window).await?;
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
+    measured.cpu_time = read_cpu_time().saturating_sub(start_cpu_time);
     measured.peak_memory_bytes = run.devnet.read_peak_memory_bytes(OPERATOR).unwrap_or_default();
 
     let start = Instant::now();
@@ -110,9 +119,11 @@ async fn run_script(
 async fn run_load(run: &Run) -> anyhow::Result<()> {
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
     let (options, accounts) = (&run.options, run.devnet.config.get_accounts());
-    let duration = LOAD_DURATION.mul_f64(options.scale.clamp(0.05, 1.0));
+    // With a fixed rate, a run with few records has the same load, and is the baseline.
+    let scale = if options.transfer_rate.is_some() { 1.0 } else { options.scale };
+    let duration = LOAD_DURATION.mul_f64(scale.clamp(0.05, 1.0));
     let workload = Workload::new(&accounts, options.get_transfer_rate(TRANSFER_RATE), duration);
-    let request_count = options.scale_count(BRIDGE_REQUEST_COUNT);
+    let request_count = (BRIDGE_REQUEST_COUNT * scale).ceil() as usize;
     let bridge = BridgeWorkload::new(&workload, request_count, request_count);
     let requests = bridge.merge_requests(workload.generate_requests()?)?;
     Load::start(&run.client, &run.history, requests, LoadOptions::default()).await?.wait().await
