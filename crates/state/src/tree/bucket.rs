@@ -44,11 +44,10 @@ impl Bucket {
     /// The stubs of `items` are folded for a node at `depth`.
     pub fn from_items(items: &[Item], depth: usize) -> Self {
         let residents = items.iter().filter_map(Item::get_resident);
-        let mut keys: Vec<_> = residents.clone().map(|entry| entry.key).collect();
-        if keys.len() < items.len() {
-            encode_shape(items, depth, &mut keys);
-        }
-        Self { keys: keys.into(), values: residents.map(|entry| entry.value.clone()).collect() }
+        let keys: Vec<_> = residents.clone().map(|entry| entry.key).collect();
+        let keys =
+            if keys.len() < items.len() { encode_shape(&keys, items, depth) } else { keys.into() };
+        Self { keys, values: residents.map(|entry| entry.value.clone()).collect() }
     }
 
     /// Returns the number of resident entries.

@@ -7,8 +7,8 @@ use tovana_protocol::Digest;
 use super::Entry;
 use super::prefix::Prefix;
 use super::subtree::split_by_side;
-use crate::Key;
 use crate::node::encode_branch;
+use crate::{Key, Preimage};
 
 /// A write below a stub reads and hashes this many entries at most.
 pub(super) const MAX_STUB_ENTRIES: u8 = 64;
@@ -31,11 +31,11 @@ pub(super) struct Stub {
 impl Item {
     /// Returns a stub for `entry` alone.
     pub fn from_cold_entry(entry: &Entry) -> Self {
-        Self::Stub(Stub {
-            prefix: Prefix::from_key(&entry.key),
-            digest: entry.value.encode_leaf(&entry.key).compress(),
-            entry_count: 1,
-        })
+        Self::from_leaf(&entry.key, &entry.value.encode_leaf(&entry.key))
+    }
+
+    pub fn from_leaf(key: &Key, leaf: &Preimage) -> Self {
+        Self::Stub(Stub { prefix: Prefix::from_key(key), digest: leaf.compress(), entry_count: 1 })
     }
 
     pub fn get_start(&self) -> &Key {

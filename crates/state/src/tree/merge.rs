@@ -2,15 +2,15 @@
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use core::ops::Add;
+use core::ops::{Add, Sub};
 
-use super::bucket::Bucket;
+use super::bucket::{BUCKET_CAPACITY, Bucket};
 use super::cold::ColdView;
 use super::entry::{Entry, Value};
-use super::item::Item;
+use super::item::{Item, fold_stubs};
 use super::prefetch::{prefetch_paths, prefetch_reference_count};
 use super::prefix::Prefix;
-use super::subtree::{Content, Subtree, concatenate_buckets, split_by_side};
+use super::subtree::{Content, MAX_BUCKET_STUBS, Subtree, concatenate_buckets, split_by_side};
 use super::to_sort_key;
 use crate::Key;
 
@@ -52,6 +52,14 @@ impl Add for Counts {
     }
 }
 
+impl Sub for Counts {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { resident: self.resident - other.resident, cold: self.cold - other.cold }
+    }
+}
+
 impl Counts {
     pub fn from_items(items: &[Item]) -> Self {
         let resident = items.iter().filter_map(Item::get_resident).count() as i64;
@@ -69,7 +77,7 @@ impl Merge<'_> {
             let keys = writes.iter().map(|(key, _)| key);
             // Copying a branch updates the reference count of the child that stays shared.
             prefetch_paths(subtree, depth, keys.clone(), prefetch_reference_count);
-            self.cold.prefetch_stubs(keys.filter(|key| subtree.find_value(key, depth).is_none()));
+            self.cold.prefetch_stubs(keys.filter_map(|key| subtree.find_stub(key, depth)));
             let change = self.apply_serially(subtree, writes, depth);
             if self.mode == Mode::EagerHashing {
                 subtree.compute_digest(depth);
@@ -139,15 +147,41 @@ impl Merge<'_> {
             let resident = merged.len() as i64 - bucket.len() as i64;
             return (Subtree::build(&merged, prefix.depth), Counts { resident, cold: 0 });
         }
-        let items = bucket.list_items(prefix);
-        let old = Counts::from_items(&items);
-        let merged = self.merge_items(items, writes);
-        let change =
-            Counts::from_items(&merged) + Counts { resident: -old.resident, cold: -old.cold };
+        if let Some(result) = self.insert_entries(bucket, writes, prefix) {
+            return result;
+        }
+        let (merged, change) = self.merge_items(bucket.list_items(prefix), writes);
         (Subtree::from_items(&merged, prefix), change)
     }
 
-    fn merge_items(&self, mut remaining: Vec<Item>, writes: &[Write]) -> Vec<Item> {
+    /// Visits only the paths of `writes`. Returns `None` unless the writes remove
+    /// nothing, and the bucket has room for them.
+    fn insert_entries(
+        &self,
+        bucket: &Bucket,
+        writes: &[Write],
+        prefix: Prefix,
+    ) -> Option<(Subtree, Counts)> {
+        let shape = bucket.get_shape().filter(|shape| shape.count_stubs() < MAX_BUCKET_STUBS)?;
+        let has_room = bucket.len() + writes.len() <= BUCKET_CAPACITY;
+        if !has_room || writes.iter().any(|(_, value)| value.is_none()) {
+            return None;
+        }
+        let (keys, values): (Vec<_>, Vec<_>) =
+            bucket.merge_entries(writes).into_iter().map(|entry| (entry.key, entry.value)).unzip();
+        let mut change = Counts::default();
+        let merge_node = |item: Option<Item>, writes: &[Write], prefix, folded: &mut Vec<Item>| {
+            let (merged, node_change) = self.merge_items(Vec::from_iter(item), writes);
+            change = change + node_change;
+            fold_stubs(&merged, prefix, folded);
+        };
+        let keys =
+            shape.insert_entries(bucket.as_slice(), (&keys, writes), prefix.depth, merge_node);
+        Some((Subtree::new(Content::Bucket(Bucket { keys, values: values.into() })), change))
+    }
+
+    fn merge_items(&self, mut remaining: Vec<Item>, writes: &[Write]) -> (Vec<Item>, Counts) {
+        let old_counts = Counts::from_items(&remaining);
         let mut merged = Vec::with_capacity(2 * remaining.len() + writes.len());
         // The next item is the last, so that an opened stub's entries can take its position.
         remaining.reverse();
@@ -164,8 +198,7 @@ impl Merge<'_> {
                             remaining.push(item);
                             break;
                         }
-                        remaining
-                            .extend(self.cold.open_stub(&stub).into_iter().rev().map(|it| it.1));
+                        remaining.extend(self.cold.split_stub(&stub).into_iter().rev());
                     }
                     item => merged.push(item),
                 }
@@ -176,6 +209,7 @@ impl Merge<'_> {
             });
         }
         merged.extend(remaining.into_iter().rev());
-        merged
+        let change = Counts::from_items(&merged) - old_counts;
+        (merged, change)
     }
 }

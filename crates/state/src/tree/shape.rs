@@ -4,15 +4,21 @@
 //! then the digest of each stub in the same order. In that order, consecutive compressions are
 //! independent, so the processor overlaps them.
 
+use alloc::collections::VecDeque;
+use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use tovana_protocol::Digest;
 
 use super::bucket::{BUCKET_CAPACITY, BucketSlice};
 use super::item::{Item, Stub, split_items};
+use super::merge::Write;
 use super::prefix::Prefix;
-use crate::node::encode_branch;
+use super::subtree::{MAX_BUCKET_STUBS, split_by_side};
+use crate::Key;
+use crate::node::{encode_branch, get_side};
 
 /// A lower tag is the index of a resident entry.
 const EMPTY_TAG: u8 = BUCKET_CAPACITY as u8;
@@ -27,33 +33,67 @@ pub(super) struct Shape<'a> {
     stub_digests: &'a [Digest],
 }
 
-/// Appends the blocks of `items`, whose stubs are folded for a node at `depth`.
-pub(super) fn encode_shape(items: &[Item], depth: usize, blocks: &mut Vec<Digest>) {
-    let (mut tags, mut stub_digests) = (vec![0; COUNT_BYTES], Vec::with_capacity(items.len()));
-    let residents: Vec<_> = items.iter().filter_map(Item::get_resident).collect();
-    let mut nodes = Vec::with_capacity(3 * items.len());
-    nodes.push((items, depth));
-    while let Some(&(items, depth)) = nodes.get(tags.len() - COUNT_BYTES) {
-        tags.push(match items {
-            [] => EMPTY_TAG,
-            [Item::Resident(entry)] => {
-                residents.iter().take_while(|other| !core::ptr::eq(**other, entry)).count() as u8
-            }
-            [Item::Stub(stub)] => {
-                stub_digests.push(stub.digest);
-                BRANCH_TAG + stub.entry_count
-            }
-            _ => {
-                nodes.extend(split_items(items, depth).map(|half| (half, depth + 1)));
-                BRANCH_TAG
-            }
-        });
+/// Writes the nodes of a shape in breadth-first order.
+struct Encoder<'a> {
+    resident_keys: &'a [Key],
+    tags: Vec<u8>,
+    stub_digests: Vec<Digest>,
+}
+
+/// What a node of a new shape is made from.
+enum Source<'a> {
+    /// The node at an index of the old shape, and the writes below it.
+    Node(usize, &'a [Write]),
+    /// A range of the items that have replaced old nodes.
+    Items(Range<usize>),
+}
+
+/// Returns `resident_keys`, followed by the blocks of `items`, whose stubs are folded for `depth`.
+pub(super) fn encode_shape(resident_keys: &[Key], items: &[Item], depth: usize) -> Arc<[Key]> {
+    let (mut encoder, mut queue) = (Encoder::new(resident_keys), VecDeque::from([(items, depth)]));
+    while let Some((items, depth)) = queue.pop_front() {
+        if !encoder.push_items(items) {
+            queue.extend(split_items(items, depth).map(|half| (half, depth + 1)));
+        }
     }
-    // Only resident entries have long paths: 16 of them have fewer than 2^13 nodes.
-    tags[..COUNT_BYTES].copy_from_slice(&(nodes.len() as u16).to_le_bytes());
-    tags.resize(tags.len().next_multiple_of(BLOCK_BYTES), 0);
-    blocks.extend(tags.as_chunks().0.iter().copied().map(Digest));
-    blocks.extend(stub_digests);
+    encoder.finish()
+}
+
+impl<'a> Encoder<'a> {
+    fn new(resident_keys: &'a [Key]) -> Self {
+        let mut tags = Vec::with_capacity(3 * MAX_BUCKET_STUBS);
+        tags.resize(COUNT_BYTES, 0);
+        Self { resident_keys, tags, stub_digests: Vec::with_capacity(MAX_BUCKET_STUBS) }
+    }
+
+    fn push_resident(&mut self, key: &Key) {
+        self.tags.push(self.resident_keys.iter().take_while(|other| *other != key).count() as u8);
+    }
+
+    fn push_stub(&mut self, digest: Digest, tag: u8) {
+        self.stub_digests.push(digest);
+        self.tags.push(tag);
+    }
+
+    /// Returns `false` for a branch, whose children must follow.
+    fn push_items(&mut self, items: &[Item]) -> bool {
+        match items {
+            [] => self.tags.push(EMPTY_TAG),
+            [Item::Resident(entry)] => self.push_resident(&entry.key),
+            [Item::Stub(stub)] => self.push_stub(stub.digest, BRANCH_TAG + stub.entry_count),
+            _ => self.tags.push(BRANCH_TAG),
+        }
+        items.len() <= 1
+    }
+
+    fn finish(mut self) -> Arc<[Key]> {
+        // Each path of up to 512 nodes ends in two items, and a bucket has under 256 of them.
+        let node_count = u16::try_from(self.tags.len() - COUNT_BYTES).expect("a bucket is small");
+        self.tags[..COUNT_BYTES].copy_from_slice(&node_count.to_le_bytes());
+        self.tags.resize(self.tags.len().next_multiple_of(BLOCK_BYTES), 0);
+        let tag_blocks = self.tags.as_chunks().0.iter().copied().map(Digest);
+        self.resident_keys.iter().copied().chain(tag_blocks).chain(self.stub_digests).collect()
+    }
 }
 
 impl<'a> Shape<'a> {
@@ -69,6 +109,89 @@ impl<'a> Shape<'a> {
     fn get_tag(&self, node_index: usize) -> u8 {
         let offset = COUNT_BYTES + node_index;
         self.tag_blocks[offset / BLOCK_BYTES].0[offset % BLOCK_BYTES]
+    }
+
+    /// Returns, for each node, the index of its left child if it is a branch, or that of its digest if
+    /// it is a stub.
+    fn list_links(&self) -> Vec<usize> {
+        let (mut child_index, mut stub_index) = (1, 0);
+        let take_link = |index| {
+            let tag = self.get_tag(index);
+            let link = if tag == BRANCH_TAG { child_index } else { stub_index };
+            child_index += 2 * usize::from(tag == BRANCH_TAG);
+            stub_index += usize::from(tag > BRANCH_TAG);
+            link
+        };
+        (0..self.node_count).map(take_link).collect()
+    }
+
+    pub fn count_stubs(&self) -> usize {
+        self.stub_digests.len()
+    }
+
+    /// Returns the position of the stub on the path of `key`, in a bucket at `depth`.
+    pub fn find_stub(&self, key: &Key, mut depth: usize) -> Option<Prefix> {
+        let (links, mut index) = (self.list_links(), 0);
+        while self.get_tag(index) == BRANCH_TAG {
+            (index, depth) = (links[index] + get_side(key, depth), depth + 1);
+        }
+        (self.get_tag(index) > BRANCH_TAG).then(|| Prefix::new(key, depth))
+    }
+
+    /// As [`encode_shape`], after `writes` that remove nothing. It copies the nodes that they do not
+    /// reach, and lets `merge_node` append the folded items that replace each of the others.
+    pub fn insert_entries(
+        &self,
+        residents: BucketSlice,
+        (resident_keys, writes): (&[Key], &[Write]),
+        depth: usize,
+        mut merge_node: impl FnMut(Option<Item>, &[Write], Prefix, &mut Vec<Item>),
+    ) -> Arc<[Key]> {
+        let (links, mut encoder, mut items) =
+            (self.list_links(), Encoder::new(resident_keys), Vec::new());
+        let mut queue = VecDeque::with_capacity(MAX_BUCKET_STUBS);
+        queue.push_back((Source::Node(0, writes), depth));
+        while let Some((source, depth)) = queue.pop_front() {
+            let (index, writes) = match source {
+                Source::Node(index, writes) => (index, writes),
+                Source::Items(range) => {
+                    if !encoder.push_items(&items[range.clone()]) {
+                        let middle =
+                            range.start + split_items(&items[range.clone()], depth)[0].len();
+                        let halves = [range.start..middle, middle..range.end];
+                        queue.extend(halves.map(|half| (Source::Items(half), depth + 1)));
+                    }
+                    continue;
+                }
+            };
+            match (self.get_tag(index), writes.first()) {
+                (BRANCH_TAG, _) => {
+                    encoder.tags.push(BRANCH_TAG);
+                    let [left, right] = split_by_side(writes, depth, |(key, _)| key);
+                    queue.push_back((Source::Node(links[index], left), depth + 1));
+                    queue.push_back((Source::Node(links[index] + 1, right), depth + 1));
+                }
+                (tag @ ..EMPTY_TAG, None) => {
+                    encoder.push_resident(&residents.keys[usize::from(tag)])
+                }
+                (EMPTY_TAG, None) => encoder.tags.push(EMPTY_TAG),
+                (tag, None) => encoder.push_stub(self.stub_digests[links[index]], tag),
+                (tag, Some((key, _))) => {
+                    let (prefix, start) = (Prefix::new(key, depth), items.len());
+                    let item = match tag {
+                        ..EMPTY_TAG => residents.list_entries().nth(tag.into()).map(Item::Resident),
+                        EMPTY_TAG => None,
+                        _ => {
+                            let digest = self.stub_digests[links[index]];
+                            Some(Item::Stub(Stub { prefix, digest, entry_count: tag - BRANCH_TAG }))
+                        }
+                    };
+                    merge_node(item, writes, prefix, &mut items);
+                    queue.push_front((Source::Items(start..items.len()), depth));
+                }
+            }
+        }
+        encoder.finish()
     }
 
     pub fn count_cold_entries(&self) -> u64 {

@@ -20,7 +20,7 @@ use crate::node::get_side;
 
 const MIN_PARALLEL_BUILD_ENTRIES: usize = 1 << 14;
 /// A write hashes one branch for each stub of its bucket.
-const MAX_BUCKET_STUBS: usize = 128;
+pub(super) const MAX_BUCKET_STUBS: usize = 128;
 
 #[derive(Clone)]
 pub(super) struct Subtree {
@@ -88,6 +88,15 @@ impl Subtree {
                 Content::Bucket(bucket) => return bucket.find_value(key),
             }
             depth += 1;
+        }
+    }
+
+    /// Returns the position of the stub on the path of `key`, in a subtree at `depth`.
+    pub fn find_stub(&self, key: &Key, depth: usize) -> Option<Prefix> {
+        match &self.content {
+            Content::Branch(children) => children[get_side(key, depth)].find_stub(key, depth + 1),
+            Content::Bucket(bucket) if bucket.find_value(key).is_some() => None,
+            Content::Bucket(bucket) => bucket.get_shape()?.find_stub(key, depth),
         }
     }
 

@@ -52,9 +52,7 @@ impl<'a> Node<'a> {
             [Item::Resident(entry)] => NodeKind::Leaf(entry.clone()),
             [Item::Stub(stub)] => {
                 let entries = self.tree.cold.open_stub(stub).into_iter();
-                self.open_items(
-                    &entries.map(|(entry, _)| Item::Resident(entry)).collect::<Vec<_>>(),
-                )
+                self.open_items(&entries.map(Item::Resident).collect::<Vec<_>>())
             }
             _ => self.build_branch(
                 split_items(items, self.prefix.depth).map(|half| Target::Items(half.to_vec())),

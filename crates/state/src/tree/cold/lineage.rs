@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::run::{Record, Run, RunId, RunWriter, parse_records};
 use super::{ColdError, ColdStore, Generation, compute_copy_budget};
+use crate::tree::item::MAX_STUB_ENTRIES;
 use crate::tree::prefix::Prefix;
 use crate::tree::to_sort_key;
 
@@ -167,14 +168,23 @@ pub(super) fn read_versions<T>(
     prefix: &Prefix,
     read: impl FnOnce(Vec<Record>) -> T,
 ) -> Result<T, ColdError> {
-    let pages = runs.iter().map(|(run, _)| run.read_pages(run.find_pages(prefix)));
-    let pages = pages.collect::<Result<Vec<_>, _>>()?;
-    let mut records = Vec::new();
-    for (bytes, (_, generation)) in pages.iter().zip(runs) {
+    let read_run =
+        |(run, generation): &VisibleRun| Ok((run.read_pages(run.find_pages(prefix))?, *generation));
+    let pages = runs.iter().map(read_run).collect::<Result<Vec<_>, _>>()?;
+    Ok(read(collect_versions(&pages, prefix)))
+}
+
+/// The same, for pages that were read from runs, each with its last visible generation.
+pub(super) fn collect_versions<'a>(
+    pages: &'a [(Vec<u8>, Generation)],
+    prefix: &Prefix,
+) -> Vec<Record<'a>> {
+    let mut records = Vec::with_capacity(MAX_STUB_ENTRIES.into());
+    for (bytes, generation) in pages {
         let is_visible =
             |record: &Record| record.generation <= *generation && prefix.contains(&record.key);
         records.extend(parse_records(bytes).filter(is_visible));
     }
     records.sort_by_key(|record| (to_sort_key(&record.key), Reverse(record.generation)));
-    Ok(read(records))
+    records
 }

@@ -12,10 +12,11 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::lineage::{Lineage, read_versions};
+use super::lineage::{Lineage, collect_versions, read_versions};
 use super::run::{Record, RunWriter, parse_records};
 use super::{ColdError, ColdStore, Generation};
 use crate::Key;
+use crate::node::encode_leaf;
 use crate::tree::Entry;
 use crate::tree::item::{Item, Stub, hash_items};
 use crate::tree::merge::Write;
@@ -132,32 +133,53 @@ impl ColdView {
         })
     }
 
-    /// Returns the entries of `stub`, verified against its digest, each with a stub of its own.
-    pub fn open_stub(&self, stub: &Stub) -> Vec<(Entry, Item)> {
-        let entries = self.list_entries(&stub.prefix).unwrap_or_else(|error| error.raise());
-        let items: Vec<_> = entries.iter().map(Item::from_cold_entry).collect();
-        if hash_items(&items, stub.prefix.depth) != stub.digest {
-            let lineage = self.lineage.as_ref().expect("only a tree with a cold store has stubs");
-            lineage.store.discard_lineage(lineage, &stub.prefix).raise();
-        }
-        entries.into_iter().zip(items).collect()
+    /// Returns the entries of `stub`, verified against its digest.
+    pub fn open_stub(&self, stub: &Stub) -> Vec<Entry> {
+        self.read_stub(stub, |records, _| {
+            records
+                .iter()
+                .filter_map(|record| Some(Entry::new(record.key, record.value?)))
+                .collect()
+        })
     }
 
-    /// Starts to read the pages that opening the stubs above `keys` needs.
-    pub fn prefetch_stubs<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+    /// The same, as a stub for each entry.
+    pub fn split_stub(&self, stub: &Stub) -> Vec<Item> {
+        self.read_stub(stub, |_, items| items)
+    }
+
+    /// The oldest run has most records, and the digest shows whether a newer one has any others.
+    fn read_stub<T>(&self, stub: &Stub, convert: impl FnOnce(&[Record], Vec<Item>) -> T) -> T {
+        let lineage = self.lineage.as_ref().expect("only a tree with a cold store has stubs");
+        let (runs, mut pages) = (lineage.list_visible_runs(self.generation), Vec::new());
+        for (run, generation) in runs.iter().rev() {
+            let bytes = run.read_pages(run.find_pages(&stub.prefix));
+            pages.push((bytes.unwrap_or_else(|error| error.raise()), *generation));
+            let mut records = collect_versions(&pages, &stub.prefix);
+            records.dedup_by_key(|record| record.key);
+            records.retain(|record| record.value.is_some() && !self.removed.contains(&record.key));
+            if records.len() == usize::from(stub.entry_count) {
+                let hash_record = |Record { key, value, .. }: &Record| {
+                    Item::from_leaf(key, &encode_leaf(key, value.unwrap_or_default()))
+                };
+                let items: Vec<_> = records.iter().map(hash_record).collect();
+                if hash_items(&items, stub.prefix.depth) == stub.digest {
+                    return convert(&records, items);
+                }
+            }
+        }
+        lineage.store.discard_lineage(lineage, &stub.prefix).raise()
+    }
+
+    /// Starts to read the pages of the stubs at `prefixes`.
+    pub fn prefetch_stubs(&self, prefixes: impl Iterator<Item = Prefix>) {
         let Some(lineage) = self.get_records() else { return };
-        let mut keys = keys.peekable();
-        if keys.peek().is_some() {
+        let mut prefixes = prefixes.peekable();
+        if prefixes.peek().is_some() {
             let mut runs = lineage.list_visible_runs(self.generation);
             runs.retain(|(run, _)| run.count_bytes() >= MIN_PREFETCHED_RUN_BYTES);
-            for key in keys {
-                for (run, _) in &runs {
-                    // A stub has at most about a page of records, and may begin in the previous one.
-                    let page_index = run.find_pages(&Prefix::from_key(key)).start;
-                    run.prefetch_pages(
-                        page_index.saturating_sub(1)..run.count_pages().min(page_index + 2),
-                    );
-                }
+            for prefix in prefixes {
+                runs.iter().for_each(|(run, _)| run.prefetch_pages(run.find_pages(&prefix)));
             }
         }
     }
