@@ -8,5 +8,5 @@
 - **Fix:** Rows share a base fee only if they total at most `max_vault_amount`. A payer makes Payouts of equal length if
   that lets each cover the base fee.
 - **Cost:** In congestion, each row of a file above that total pays up to 8 times the earlier quote.
-- **Test:** `limits::rows_above_one_vault_each_pay_a_whole_base_fee` and
+- **Test:** `limits::rows_above_one_vault_each_pay_for_a_whole_payout` and
   `last_rows_of_a_file_share_a_payout_that_covers_the_base_fee`.

@@ -88,14 +88,16 @@ async fn exit_spends_no_more_than_its_amount_on_base_fees() {
 }
 
 #[tokio::test]
-async fn rows_above_one_vault_each_pay_a_whole_base_fee() {
+async fn rows_above_one_vault_each_pay_for_a_whole_payout() {
     let fixture = Fixture::start().await;
     fixture.set_fee_rate(40_000).await;
     let (client, destination) = (&fixture.client, fixture.wallet.get_base_key().get_output_key());
     let (base_fee, limit) =
         (client.quote_base_fee().await.unwrap(), client.get_parameters().max_vault_amount);
     fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(9 * limit.0), 0));
-    for (amount, is_shared) in [(limit, false), (Amount(limit.0 / 8), true)] {
+    let record_fee = 100;
+    // Each row has a connector, and a Payout costs five base fees.
+    for (amount, base_fee_count) in [(limit, 8 + 8 * 5), (Amount(limit.0 / 8), 8 + 5)] {
         let request =
             Request::new(Kind::Withdrawal, vec![Terms::new(Payee::Base(destination), amount); 8]);
         let plan = fixture
@@ -103,7 +105,8 @@ async fn rows_above_one_vault_each_pay_a_whole_base_fee() {
             .prepare(Request { key: Some("may".to_owned()), ..request })
             .await;
         let fee = Amount(plan.unwrap().quote.fee.0 / 8);
-        assert_eq!(fee < base_fee, is_shared, "8 rows of {amount} pay {fee} each");
+        let expected = (base_fee.0 * base_fee_count).div_ceil(8) + amount.0 / 10_000 + record_fee;
+        assert_eq!(fee, Amount(expected), "the fee of each of 8 rows of {amount}");
     }
 }
 
