@@ -53,7 +53,29 @@ A stub that is opened is also checked against its digest.
 
 ## Measurements
 
-`tree_benchmark`, `cold_height_cost` and the scenario `aged-network` measure it.
+`tovana scenario aged-network` has one operator, 2,000,000 accounts, and 3,000 transfers a second for 60 s. The new network is the same with `--scale 0.0001 --transfer-rate 3000`.
+They ran in a release build on a 32-core EPYC, on tmpfs, so no figure includes a disk read. The first aged run's report was not kept, and its memory was sampled from outside.
+
+| Cold records | Operator's peak, MiB | Receipt p99, ms | Operator's CPU, s | Restart, s | Standing watcher's join, s |
+|---|---|---|---|---|---|
+| 5,000, two runs | 631; 646 | 51; 49 | 45; 41 | 3.4; 4.1 | 17; 19 |
+| 50,000,000 | 1,671; 1,560 | 52 | 45 | 4.8 | 79 |
+
+A delta had 390 MiB, and the files of one process 4,480 MiB. The load has almost no new keys, and the log and the base chain are short.
+
+`cold_height_cost` runs whole heights of era 3 on 4 cores of that machine, on ext4, after it has dropped the files from the page cache. Signatures are already verified. Each cell is one run, in wall and CPU seconds.
+
+| Input | New state | Aged state | Aged, with the cheaper insertion |
+|---|---|---|---|
+| 700,000 keyed payments to new accounts | 4.4; 6 | 24.6; 68 | 22.2; 54 |
+| 480,000 withdrawals, which are 0.95 of a height | 8.1; 11 | **42.6**; 113 | Not run |
+| 700,000 repeated keys | 1.0; 2 | 14.6; 18 | Not run |
+
+**The withdrawals miss the goal of 30 s.** Each inserts about five keys, and each insertion opens a stub. The cheaper insertion copies a bucket's nodes in place of rebuilding them,
+stops at the first run that completes a stub's digest, and reads ahead only the stub's own pages. The guess was that it would halve the time. It saved a fifth of the CPU, and the profile is now flat.
+Era 2's heights have 2.5 times fewer bytes, and were not run.
+
+`tree_benchmark` runs blocks of 180 writes on 2,000,000 accounts with no cold record. Three pairs of simultaneous runs on a loaded Xeon took 18.3, 15.6 and 14.5 s before this change, and 18.6, 15.9 and 14.7 s after it.
 
 ## What was wrong
 
@@ -63,6 +85,7 @@ A stub that is opened is also checked against its digest.
 
 ## What is left
 
+- A height executes and then merges, in turn. Overlapping the two would hide the reads of stubs behind the rules.
 - Operations that are posted on the base ledger read their cold records one at a time. A height of repeated keys has 260,000, which would take 26 s more at 100 µs a read.
 - A guard without a mirror replays from genesis after one corrupt page of its largest file.
 - A state that does not descend from the head is saved in the portable form, with all its records.
