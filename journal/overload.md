@@ -134,3 +134,17 @@ About 630,000 transfers were offered in each overload. No change is enough witho
 
 I also tried a fixed limit of 1,024 to 8,192 operations for a node that has seen no load, which grew with its throughput. At 2,048 it did as well as the timer. It was dropped, because an idle node would refuse half of one full
 request, and 40 nodes with a limit that admits one would together hold 10 s of work.
+
+Longer runs of the finished code varied far more, on the same cores under a machine load of 420 to 590. The guards' settlement begins within them.
+
+| Offered a second | Seconds | Executed a second | µs for each | Timeouts | Refusals: p50; p99 in s |
+|---|---|---|---|---|---|
+| 8,000 | 27 | 7,567 | 265 | 0 | 0.02; 0.1 |
+| 9,000 | 15 | 8,151 | 245 | 0 | 0.02; 0.4 |
+| 40,000 | 27 | 9,938 | 201 | 138 | 0.05; 3.4 |
+| 45,000 | 30 | 5,703 | 349 | 64,427 | 0.08; 6.3 |
+| 45,000 | 27 | 6,425 | 311 | 194,155 | 0.14; 8.1 |
+| 48,000 | 24 | 10,436 | 191 | 13 | 0.04; 0.6 |
+
+The two runs at 45,000 kept 70% and 79% of 8,151, and 5% and 15% of their transfers timed out although the mempools were small. They did not recur once I looked for their cause. The suspects are the queue of large requests,
+which is bounded in bytes and not in time, and a generator that was short of processors. The matter needs an idle machine.
