@@ -274,10 +274,12 @@ fn measure_false_claims(chain: &Chain, claims: &[Claim], genesis: &Genesis, repo
             ClaimOutcome::Repaid { .. } => {
                 report.add_violation(format!("P3: false claim {txid} was repaid"))
             }
+            // One whose timeout has not started must be rejected too, within that of era 2.
             ClaimOutcome::Open => report.require(
-                claim
-                    .find_repay_height(genesis)
-                    .is_none_or(|height| chain.get_tip_height() < height),
+                chain.get_tip_height()
+                    < claim
+                        .find_repay_height(genesis)
+                        .unwrap_or(claim.height.add_blocks(genesis.parameters.claim_timeout)),
                 format_args!("P3: false claim {txid} outlived its timeout"),
             ),
         }

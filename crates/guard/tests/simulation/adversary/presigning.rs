@@ -73,7 +73,7 @@ impl Depositor {
         let coin = TxOut::to_key(self.key.get_output_key(), terms.amount);
         self.key.sign_input(&mut deposit, 0, &[coin.to_bitcoin()]);
         let is_late = context.choose_case(0.3, "vault funded after its Claim");
-        let delay_blocks = if is_late { config.parameters.claim_timeout - 1 } else { 0 };
+        let delay_blocks = if is_late { network.genesis.get_claim_terms().timeout - 1 } else { 0 };
         context.outbox.insert(deposit, self.key, height.add_blocks(delay_blocks));
 
         let vaults: Vec<_> = response.certificates.into_iter().map(|it| it.vault).collect();
