@@ -84,7 +84,10 @@ the second absence, and buy the 400 blocks after the watcher's return. It plays 
 |---|---|---|---|---|
 | Default | 1 to 7 | 207,036 | 116,886 | 679 blocks, after the 400 bought ones |
 | Divided by 20 | 1 to 7 | 10,386 | 6,119 | 33, which is 660 |
-| Divided by 20 | Each of 1 to 6 alone | 41,420 to 7,198 | 2,102 to 7,198 | 33 each |
+| Divided by 20 | Each of 1 to 7 alone | 41,420 to 7,184 | 2,102 to 7,198 | 33 each |
+
+With 4 operators, default windows and 200 ms blocks, a vault whose signer had been down for a minute was repaid within 4,436 blocks of its Redeem, after an upgrade from era 2 and after a renewal.
+If the signer was killed just before the Redeem, it took 4,501. The 30 failed probes that make an absence lasting take 30 s, which is 150 such blocks, and half a real one.
 
 In full blocks an honest repayment costs 10.4 slots' fees, in place of about 2.3. The redeemer still requires a vault to hold 12 slots' fees, so the smallest ones no longer cover a rise in fees.
 
