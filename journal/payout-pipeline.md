@@ -42,6 +42,7 @@ All ran on a machine with 32 cores that other work shared. "Regions" are 13 oper
 | Regions | The same, four runs | 35 to 150, three beside two builds of its own scheduling group | 389 to 514 / 745 to 1,278 | 4,055 to 12,585 / 6,162 to 17,929 |
 | Regions | Debug, before the read queue | No idle core | 289 / 482 | 502 / 1,267 |
 | Regions | Debug | No idle core | 312 / 571 | 534 / 1,246 |
+| Regions, 30 s, one run in each | Debug | 0 to 39% idle | 342 / 602, 249 / 403, 329 / 571 | 592 / 1,119, 296 / 556, 365 / 1,222 |
 | Regions | Debug, with timers | The builds had paused | 228 / 379 | 243 / 445 |
 
 In the last run, the steps of a payout took these times. So with free cores the gateway adds about 15 ms to a receipt, and nothing sequential was left to remove.
@@ -55,7 +56,8 @@ In the last run, the steps of a payout took these times. So with free cores the 
 | Both stores' writes of the outcome | 4 / 25 |
 
 A payout costs the release gateway 650 to 1,100 µs of CPU, so the target needs about two free cores. The profile is flat: 8% creates lock files, 8% commits to SQLite, 6% signs, 6% moves futures, and most of the rest is HTTP.
-The first 330 payouts of an idle gateway take up to 360 ms longer, because they read proofs until a first one is in flight.
+A gateway counted as busy only once a first payout had its nonce, so each earlier one read proofs and the base ledger. In the farthest region the first second then set the p99: 1,081 ms, beside 459 for plain transfers.
+Overlapping checks now count as busy too. The gain is not measured, because the machine was saturated in both later runs.
 
 Each read of a store was a blocking task that waited for the one connection, so a gateway that was short of CPU had 579 threads. Reads now share a queue, like writes. That changed no latency that could be measured here.
 

@@ -75,6 +75,7 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     /// so the key of another device's deposit is not refused (see journal/payroll-marks.md).
     pub async fn prepare_unquoted(&self, request: Request) -> Result<Plan, Error> {
         let call = self.start_call(request.kind == Kind::Exit, &|_| {})?;
+        let _preparation = self.pipeline.start_preparation();
         match request.kind == Kind::Transfer && request.rows.len() == 1 && self.pipeline.is_busy() {
             true => call.build_plan(request).await,
             false => Box::pin(call.build_exclusive_plan(request)).await,

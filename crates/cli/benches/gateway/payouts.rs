@@ -25,6 +25,8 @@ pub async fn measure_payouts(company: &Company, load: Load) -> anyhow::Result<()
         load.run(send_payout)
     )?;
     let (payout_count, end) = (payouts.len(), Instant::now());
+    let first_count = payout_count.min(load.rate as usize);
+    print_latencies("payouts of the first second", payouts[..first_count].to_vec());
     let plain_p99 = print_latencies("plain transfers", plain);
     let excess = print_latencies("paid payouts", payouts).saturating_sub(plain_p99);
     println!("the p99 of a payout is {excess} ms above that of a plain transfer");

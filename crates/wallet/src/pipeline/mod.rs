@@ -37,6 +37,8 @@ pub(crate) struct Pipeline<Lock> {
     /// The submissions of one engine share the store's nonce lock. Its turn began at this time.
     shared_lock: futures::lock::Mutex<(Weak<Lock>, Duration)>,
     nonces: Mutex<Nonces>,
+    /// Each running [`Engine::prepare_unquoted`](crate::Engine::prepare_unquoted) holds a clone.
+    preparations: Arc<()>,
     proved_read: SharedRead,
     latest_read: SharedRead,
 }
@@ -67,15 +69,28 @@ pub(crate) enum BatchEnd {
 
 impl<Lock> Default for Pipeline<Lock> {
     fn default() -> Self {
-        let (nonces, proved_read, latest_read) = Default::default();
-        Self { shared_lock: (Weak::new(), Duration::ZERO).into(), nonces, proved_read, latest_read }
+        let (nonces, preparations, proved_read, latest_read) = Default::default();
+        Self {
+            shared_lock: (Weak::new(), Duration::ZERO).into(),
+            nonces,
+            preparations,
+            proved_read,
+            latest_read,
+        }
     }
 }
 
 impl<Lock> Pipeline<Lock> {
-    /// Whether the engine's payments overlap.
+    /// Whether the engine's payments overlap. Their checks count too, because a burst would otherwise
+    /// read a proof for each payment until the first one has its nonce.
     pub(crate) fn is_busy(&self) -> bool {
-        self.nonces.lock().is_busy()
+        let preparation_count = Arc::strong_count(&self.preparations) - 1;
+        preparation_count > 1 || self.nonces.lock().is_busy()
+    }
+
+    /// The preparation counts until the result is dropped.
+    pub(crate) fn start_preparation(&self) -> Arc<()> {
+        self.preparations.clone()
     }
 }
 
