@@ -72,8 +72,9 @@ which is 3.6 × 10^10 for a watcher with 8 × 10^10:
 
 The last row is what era 3 gives up. **For an equal number of complete Claims it is about ten times cheaper to outbid, and no fee policy can change that**, because the margin is 1,080 blocks in place of 10,445.
 One operator with 121,500 vaults reaches era 3's lowest price, while era 2's needs 3.3 million Claims, and so 27 stakes. That matters for a watcher with few coins. If exits have
-left it only its bid reserve, `k` is 1.5 × 10^9, and the cheapest attack with stakes falls from about 1.2 × 10^10 to 4.5 × 10^9, which is less than the largest vault. A larger bid reserve
-would raise that, at the cost of slower mass exits. It is not a rule of the era, and it is unchanged.
+left it only its bid reserve, `k` is 1.5 × 10^9, and the cheapest attack with stakes falls from about 1.2 × 10^10 to 4.5 × 10^9, which is less than the largest vault. Those figures are for a bid reserve of a third of a vault.
+The reserve is therefore now a whole vault, which makes the computed price 1.1 × 10^10: just above the largest vault, and near what era 2 cost with the old reserve. A watcher needs 3 vaults of capital in place of 2⅓.
+With scattered indexes, such a watcher can still be outbid for less than a vault, in either era.
 
 ## Measurements
 

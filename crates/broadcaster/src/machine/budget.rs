@@ -24,12 +24,13 @@ pub fn compute_fixed_reserve(min_reserve: u64, peak_total: u64) -> u64 {
     if peak_total < min_reserve { peak_total / 2 } else { min_reserve }
 }
 
-/// Returns the liquidity that a watcher keeps from exits, so that it can still raise a move's bid.
+/// Returns the liquidity that a watcher keeps from exits, so that it can still raise its bids.
 ///
-/// Outbidding a move costs about 300 times its sender's coins, so a third of a vault makes that 100
-/// vaults.
+/// Outbidding a move costs about 300 times its sender's coins. The cheapest way to outbid a Reject
+/// in era 3 costs about as much as those coins, so less than a vault would make that attack profitable
+/// (journal/padded-claims.md).
 pub fn compute_bid_reserve(max_vault_amount: u64) -> u64 {
-    max_vault_amount / 3
+    max_vault_amount
 }
 
 pub(super) struct Budget {

@@ -86,7 +86,7 @@ async fn create_genesis(shell: &Shell<'_>, addresses: &BTreeMap<NodeId, NodeAddr
         ("operator-0.toml operator-0.toml watcher-0.toml", "both publish"),
         ("operator-0.toml watcher-0.key", "it is a secret key file"),
         ("operator-0.toml watcher-0.toml --capital 5", "--capital is 5"),
-        ("operator-0.toml watcher-0.toml --capital 24000000000", "23333333333 for exits"),
+        ("operator-0.toml watcher-0.toml --capital 30600000000", "30000000000 for exits"),
     ] {
         shell.expect_error(&format!("{assemble} {arguments}"), expected).await;
     }

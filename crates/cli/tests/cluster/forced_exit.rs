@@ -126,7 +126,7 @@ async fn exit_beyond_capital(fixture: &Fixture) -> Report {
     let capital = config.parameters.watcher_stake.0
         + config.parameters.channel_bond.0 * bond_count
         + config.parameters.challenge_reward.0 * 5 / 4
-        + config.parameters.max_vault_amount.0 / 3
+        + config.parameters.max_vault_amount.0
         + AMOUNT.0 * 5 / 2;
     config.capital.insert(NodeId::Watcher(0), Amount(capital));
     let script = async |run: &Run| {

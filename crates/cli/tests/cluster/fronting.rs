@@ -155,7 +155,7 @@ async fn watcher_with_too_little_capital_cannot_join_or_fails_a_duty() -> Result
     };
     wait_for_duty(true).await?;
     let key = network.devnet.config.derive_keys(WATCHER).payout.get_output_key();
-    let coin = TxOut::to_key(key, Amount(vault.0 / 2)).to_bitcoin();
+    let coin = TxOut::to_key(key, Amount(vault.0 * 7 / 6)).to_bitcoin();
     network.devnet.base_admin.request_coins(vec![coin]).await?;
     wait_for_duty(false).await
 }

@@ -50,15 +50,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn watcher_needs_two_and_a_third_vaults_beyond_its_fee_reserve() {
+    fn watcher_needs_three_vaults_beyond_its_fee_reserve() {
         let status = BroadcasterStatus {
             balance: bitcoin::Amount::from_sat(20_000_000_000),
             required_fee_reserve: bitcoin::Amount::from_sat(7),
             ..BroadcasterStatus::default()
         };
         let check = |amount| check_watcher_capital(&Parameters::default(), &status, Amount(amount));
-        check(3_333_333_340).unwrap();
-        let message = check(3_333_333_338).unwrap_err().to_string();
-        assert!(message.contains("need 23333333340; send 2 "), "{message}");
+        check(10_000_000_007).unwrap();
+        let message = check(10_000_000_005).unwrap_err().to_string();
+        assert!(message.contains("need 30000000007; send 2 "), "{message}");
     }
 }

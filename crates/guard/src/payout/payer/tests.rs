@@ -471,8 +471,8 @@ fn exits_leave_the_bid_reserve_in_every_era_and_with_any_capital() {
     for era in Era::ALL {
         // Only era 1 accepts the first, which may still be pending after an upgrade.
         let amounts = [3 * VAULT, VAULT, VAULT, VAULT - VAULT / 3, 1];
-        assert_eq!(list_watcher_payments(era, 3 * VAULT, &amounts), amounts[1..4]);
-        assert_eq!(list_watcher_payments(era, VAULT, &amounts), amounts[3..4]);
+        assert_eq!(list_watcher_payments(era, 4 * VAULT - VAULT / 3, &amounts), amounts[1..4]);
+        assert_eq!(list_watcher_payments(era, 2 * VAULT - VAULT / 3, &amounts), amounts[3..4]);
     }
 }
 

@@ -416,7 +416,7 @@ mod tests {
         for _ in 0..100_000 {
             liquidity.0 -= MAX_QUOTA as u64 * compute_watcher_fee_cap(&parameters, liquidity).0;
         }
-        assert!(liquidity.0 >= parameters.max_vault_amount.0 * 4 / 3);
+        assert!(liquidity.0 >= 2 * parameters.max_vault_amount.0);
     }
 
     /// The attacker fills each block in which the first bid is below `max_fee`. The next bid doubles.
