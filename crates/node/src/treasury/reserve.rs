@@ -145,8 +145,8 @@ mod tests {
         let network = TestNetwork::start(Era::NEWEST);
         let (parameters, left) =
             (&network.config.parameters, MemberStatus::Left { height: network.get_height() });
-        let in_vaults = |count| Amount(count * parameters.max_vault_amount.0);
-        let with_bids = |count| in_vaults(count + 1);
+        let in_vaults = |count: u64| Amount(count * parameters.max_vault_amount.0);
+        let with_bids = |count: u64| in_vaults(count + 1);
         let (operator, watcher) = (Actor::Operator(0), Actor::Watcher(0));
         for (actor, status, stake, assignment_count, exits, expected) in [
             (operator, MemberStatus::Seated, 1, 0, 5, Reserve::FeesAnd(in_vaults(1))),
