@@ -221,7 +221,7 @@ async fn send_all_without_quorum(devnet: &Devnet, owner: &Keys) -> Result<()> {
     wait_for("the node sends its spare coins", TIMEOUT, send).await?;
     let script = devnet.config.derive_keys(NODE).payout.build_script();
     let kept = sum_coins(&devnet.base.list_coins(&script).await?).to_sat();
-    assert_eq!(kept / devnet.network.genesis.parameters.max_vault_amount.0, 2);
+    assert_eq!(kept / devnet.network.genesis.parameters.max_vault_amount.0, 3);
     Ok(())
 }
 
