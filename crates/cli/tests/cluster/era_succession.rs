@@ -2,6 +2,7 @@
 
 use anyhow::{Context as _, Result, ensure};
 use tovana_chain::ToBitcoin as _;
+use tovana_client::api::route;
 use tovana_dispute::Outcome;
 use tovana_harness::check::{Chain, Claim, list_games};
 use tovana_harness::devnet::{BlockConsumer, DevnetConfig, NodeId};
@@ -141,7 +142,17 @@ async fn repay_without_signer(run: &Run, account_index: u64) -> Result<()> {
     let is_spent = async || Ok(run.base.get_spend(vault.outpoint.to_bitcoin()).await?.is_some());
     wait_until("the Repay is in the mempool", TIMEOUT, is_spent).await?;
 
-    run.devnet.mine_in_lockstep(genesis.parameters.confirmations, &BlockConsumer::ALL).await?;
+    // Blocks this fast can start forced progress. The totals, which `BlockConsumer::SideLedger` reads,
+    // then come from the settled ledger, which stays a block behind. The status has the replica's head.
+    let confirmations = genesis.parameters.confirmations;
+    run.devnet.mine_in_lockstep(confirmations, &[BlockConsumer::Settlement]).await?;
+    for node in run.devnet.list_running_nodes().into_iter().filter(|node| *node != NodeId::Base) {
+        let client = run.devnet.connect_node(node)?;
+        let has_imported = async || {
+            Ok(client.call(&route::GET_STATUS, &[], &()).await?.base_height == repay_height)
+        };
+        wait_until("the replica has imported the Repay", TIMEOUT, has_imported).await?;
+    }
     let chain = run.read_final_chain().await?;
     let repay = chain.get_spender(&vault.outpoint.to_bitcoin()).context("the vault is unspent")?;
     assert_eq!(repay.height, repay_height);
