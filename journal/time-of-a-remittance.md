@@ -85,3 +85,27 @@ A typical receipt is within twice its limit in the far region, and 2.7 times in 
 - **A new client in the far region has a p99 of 1.2 to 1.5 s in its first 10 s**, with both builds. Its connections and its read of the registry are the likely cause.
 - **A deposit's certificate takes five times its limit.** That was not profiled.
 - **A withdrawal has 3 blocks of slack**, which here is 3 s. With base blocks of 60 s it would be 3 minutes.
+
+## Emulated regions
+
+The next question was whether 40 real operators behave like [the simulated ones](receipt-tail.md). It needed no separate machines: across regions the blocks are 60 ms apart, and all nodes, the three generators and a delay proxy
+took 14 to 20 of the 32 cores of one idle Xeon. `ca8a5432` ran three times, with 200,000 accounts, 3,000 transfers a second, data in memory and no TLS. After 30 s, 13 operators were killed. No transfer failed.
+The host took 1.3 cores in the third run, and none in the others.
+
+| A receipt in the worst region, ms | Limit | Half | 90% | p99 | Last | Goal for p99 |
+|---|---|---|---|---|---|---|
+| The first 30 s | 350 for p99 | 297; 293; 323 | 378; 366; 405 | **453; 455; 524** | 507; 547; 584 | 420 |
+| The 20 s after the kill | | 422; 414; 439 | 514; 499; 520 | **1,073**; 787; 599 | 1,266; 984; 671 | 900 |
+| The next 20 s | 430 for p99 | 435; 425; 438 | 505; 501; 515 | 572; 568; 593 | 622; 631; 687 | 600 |
+
+These runs were not traced. The simulation splits its slowest 1% into 100 ms to the leader, up to 60 of waiting for a block, 120 until the central region has the certificate, and 70 for the watcher's signature, and it had 393 to 427 ms.
+Its last receipts are those in a term's first block. The healthy p99 was highest in the near region, and not in the far one, which fits a handoff between distant leaders. The p99 after the kill probably depends on how many dead leaders come up before they are excluded.
+
+With 13 operators, the previous release and `75d185f0` ran alternately on an idle EPYC. Each cell has the p99 of all regions together, for three runs.
+
+| Phase | `c4f46e39` | `75d185f0` |
+|---|---|---|
+| The first 5 s | 947; 874; 1,233 | 397; 396; 396 |
+| Healthy | 671; 636; 685 | 409; 404; 405 |
+| The 12 s in which 4 operators are killed | 1,099; 983; 939 | 609; 598; 1,088 |
+| With those 4 down | 947; 927; 961 | 558; 557; 554 |
