@@ -60,6 +60,20 @@ A loop wrote 176 Zipf keys to a tree of 2,000,000, kept five versions, and flush
 
 The second is built. The last would save 3% of a replica's time, but it adds to the leader's serial work, which limits the capacity. The same prefetch before a copy gained nothing.
 
+## The main job
+
+The whole of `remittance` ran on the idle EPYC, before and after these changes and others, such as padded Claims and the handling of overload. The older code ran only once, first, and that run lost 61 s to the host, against 3 to 6.
+So this is no alternating comparison, and the choice of the library was not timed alone on processes.
+
+| Commit | Seed | p50, ms | p99 in each 20 s | Forced exits | Slowest Payout, blocks | Result |
+|---|---|---|---|---|---|---|
+| `669f5399` | 73101 | 664 | 986; 6,501; 3,658 | 37 | | Fails |
+| `ca8a5432` | 73101 | 175 | 570; 1,384; 699 | 0 | 9 | Passes |
+| `ca8a5432` | 73102 | 157 | 518; 2,114; 890 | 0 | 9 | Passes |
+| `ca8a5432` | 73103 | 166 | 436; 1,386; 908 | 0 | 9 | Passes |
+
+The goals of 12 cores and 120 ms are still missed. The worst period is now the second, which was not profiled.
+
 ## What did not help
 
 - **Another SHA-256 library for the channels' scripts**, which are a quarter of a new guard's time. A leaf took 156 ns against 154, a node 130 against 167, and a lock 331 against 387.
