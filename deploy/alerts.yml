@@ -1,4 +1,4 @@
-# Prometheus rules for the metrics on a node's admin port. docs/operating.md says what to do about
+# Prometheus rules for the metrics on a node's admin port. docs/monitoring.md says what to do about
 # each alert. The thresholds suit the default parameters and 60-second base blocks. The scrape job
 # must be named "tovana".
 groups:

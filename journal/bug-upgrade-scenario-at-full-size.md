@@ -9,4 +9,4 @@ Found by one run of `tovana scenario upgrade --seed 77341`: a release build of `
 - **Fix:** a replica outlives the `exec` of its guard, and reads the rules from its state. The operators' guards restart one after another.
 - **Found in that fix** by a model that did not write it, and corrected: a restarted guard got its fronting offers up to 5 blocks late,
   and a guard that waited for its turn reported that upgraded peers had not consented.
-- **Test:** `replicas_run_through_two_upgrades_and_stay_supervised`, `guard_reports_its_turn_to_restart_and_then_gets_its_offers_again`. The same scenario and seed [passed](../docs/results.md#era-2) on `0e1ef87`.
+- **Test:** `replicas_run_through_two_upgrades_and_stay_supervised`, `guard_reports_its_turn_to_restart_and_then_gets_its_offers_again`. The same scenario and seed [passed](../docs/results.md) on `0e1ef87`.

@@ -99,3 +99,20 @@ The delay is now 200 ms, and the streams close after 2 s. In [the next runs](tim
 
 `replica/tests/cluster/custody.rs` has the signers' rules, `client/tests/lying_nodes/custody.rs` the client's, and `cli/tests/cluster/custody.rs` two runs under load on real processes.
 In the second, every node is killed, and the watcher alone checkpoints and posts what it had signed.
+
+## The rules as built at `a92db785`
+
+A node signs the length and the root of its log, after it has synced the log, the last certificate and a record of that statement.
+
+| It signs | If |
+|---|---|
+| Its head | It could still checkpoint that head in time: no forced progress is near, no takeover is due, and the head is at most 90 base blocks behind the base ledger. |
+| The settled log | Otherwise. So settled blocks keep their receipts during a suspension. |
+| Nothing | It has started from a snapshot, and the skipped log is neither settled nor downloaded. |
+
+In era 3, exits wait until a watcher's signed log has settled, because it [seals](../docs/settlement.md#seals) only then. So a cosigning watcher signs its head only
+within these limits, and receipts otherwise take the operators' custody.
+
+- No posted operation has waited for over 900 blocks.
+- At most 6 GB is unsettled, which the watcher can post alone.
+- Every pending checkpoint is a prefix of its log, and the last committee change is checkpointed.

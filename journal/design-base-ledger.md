@@ -41,7 +41,7 @@ proxy variables.
 Each node keeps its own copy of the chain in `base-blocks/`. It checks every finality signature,
 Merkle root and witness commitment. Lookups of transactions and spends read only that copy, so an
 outage of the base ledger stops the heights and is never mistaken for an empty answer.
-[Fees](../docs/fees.md) describes how a node gets its own transactions confirmed.
+[Fees](../docs/disputes.md#bidding-for-block-space) describes how a node gets its own transactions confirmed.
 
 | Event | What the follower does |
 |---|---|

@@ -113,7 +113,7 @@ can therefore resume a game on either side.
 | `tovana_dispute_uncovered_claimants` | Claimants against which the node should have a channel and has none |
 | `tovana_dispute_channels_in_use` | Channels in which it is playing or rejecting |
 | `tovana_min_deadline_margin_blocks` | The fewest blocks that an unconfirmed move or Reject has left |
-| `tovana_required_fee_reserve`, `tovana_base_balance` | Its [fee reserve](../docs/fees.md#classes), and what it has |
+| `tovana_required_fee_reserve`, `tovana_base_balance` | Its [fee reserve](../docs/treasury.md#the-fee-reserve), and what it has |
 
 A node is unready while it cannot create channel roots (`channels`), cannot compute a move (`game`),
 or has a delayed Challenge or a false Claim that it cannot reject (`rejects`).
@@ -127,10 +127,26 @@ or has a delayed Challenge or a false Claim that it cannot reject (`rejects`).
 - A game covers 2^21 base blocks (4 years) from the channel's start. Challengers replace a channel
   after 2^19 blocks, and claimants stop signing Reject for it after 2^20. A vault that stays unspent
   for over 2^20 blocks can outlive a channel that covers it. That channel's holder can then reject true
-  claims on it, and the ledger restores the claimant's balance. An era [renews itself](../docs/upgrades.md#age) before that.
+  claims on it, and the ledger restores the claimant's balance. An era [renews itself](../docs/upgrades.md#renewals) before that.
 - A watcher that loses its disk and its mirror while the claimant and all 3 holders collude loses that channel.
   It can also lose a game if it loses both between an answer and that Assert's finality, a reorg
   replaces the Assert, and a whole quorum withholds the labels that it stored.
 - Prefetched signatures last as long as their channel: 64 bytes for each vault index.
 - Rejects cost 1.125 block slots each, plus 1.125 for each group of 1,024 vault indexes that they
   touch. The bound of 1.3 holds when a cheater's claims average 7 to a group.
+
+## The rules as built at `a92db785`
+
+| Subject | Rule |
+|---|---|
+| Coins needed, with 40 operators | 1.6 × 10^9 for a cosigning watcher, and 4 × 10^8 for anyone else, above the fee reserve |
+| A challenger funds roots against | Members of its settled ledger, once settlement has caught up, primary channels first. Only a watcher's primary channels may use the coins of a genesis stake that it has yet to deposit. |
+| It closes a root, and recovers the bond | Once either party has left and no vault can name it. Also a lost or expired spare, and such a primary once its replacement covers every vault. Never a primary channel that it holds against a guilty claimant. After a lost disk, it finds its roots on the base ledger. |
+| A claimant refuses a channel at this total, which bounds its simultaneous games | 512 for an operator or an unsettled challenger, 1,280 for a standing watcher, 1,536 for a cosigning one |
+
+| Outcome | The bond |
+|---|---|
+| Forfeit, and the Claim is rejected in time | is returned |
+| A false Claim, and the lender lends nothing: it has no spare left or a failing mirror, too little time remains, or an upgrade came between | is returned |
+| No Challenge within `challenge_window` blocks | stays with the lender, which closes the channel |
+| A true Claim, a Dismiss, or any other spend of the channel root | stays with the lender |

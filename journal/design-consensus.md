@@ -220,3 +220,32 @@ the log that it cannot replay after losing its snapshot, and downloads them agai
 stops the replica. [The journal](scenario-runs.md#an-hour-at-peak-load)
 has the growth at peak load. The log is never pruned, because a dispute may open any segment since
 its channel was set up, and a new watcher executes from genesis.
+
+## Limits as built at `a92db785`
+
+| Limit | Value | Past it |
+|---|---|---|
+| Block | 8 MiB, 512 segments, 64 imports | waits for the next |
+| Blocks that are not final | 64 MiB for a leader, 128 MiB for a voter | blocks hold no operations |
+| Final blocks that an operator holds and has not committed | 64, or 64 MiB | it takes no new proposal, and downloads what it missed |
+| Nonce ahead of the account's | 131,072; 0 for a key without an account | `nonce_too_high` |
+| Two operations with one nonce | the first stays | `rate_limited` |
+| Waiting operations of one node's clients | `max_pending_operations`; less under congestion | `overloaded` |
+| Those of them behind a nonce gap | A quarter of `max_pending_operations` | `overloaded` |
+| Requests that wait for verification | 4,096 of up to 1,500 bytes, and 16 MiB of larger ones | `overloaded` |
+| Open requests on one HTTP/2 connection | 16,384 | the client queues them |
+| Requests that wait for one operation | 16 | `timeout` |
+| Searches for operations that already executed | 256 at a time | `timeout` |
+| Time in the mempool | 30 s; an HTTP request answers after 10 s | `timeout` |
+| Payment streams | About 2,000, within the port's byte budget | the source with the most is disconnected |
+
+An operation counts once for each 256 bytes.
+
+| An operator is suspected | Until |
+|---|---|
+| Once its heartbeats have been missing for 700 ms | They arrive again, which is when it votes again |
+| Once it reports that it took over 450 ms to commit a final block | It has kept up for 5 s |
+| Once a term of its fails under load, or one of its blocks keeps the voters busy for 900 ms | 4 turns have passed. That doubles with each further failure, up to 32 turns. |
+
+A turn is one term for each operator, which is 10 to 20 s with 40 operators under load. A leader changes the list when a quorum reports the
+same, and the others vote for the change only if more than a third do. So faulty operators alone can neither exclude an honest one nor keep it out.

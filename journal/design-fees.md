@@ -1,6 +1,6 @@
 # Design notes: bids and coins
 
-As built at `0f7965b`, in `crates/broadcaster`. [The manual](../docs/fees.md) has the classes and limits, and
+As built at `0f7965b`, in `crates/broadcaster`. [The manual](../docs/disputes.md#bidding-for-block-space) has a summary, and
 [fee-bumping.md](fee-bumping.md) the options that were tried.
 
 Presigned transactions pay no fee, so one child pays for up to 8 of them. Other transactions, called posts, are signed
@@ -58,3 +58,28 @@ that list, a start searches the whole chain, newest block first. Sending never w
   the reserve's arithmetic, and a move may conflict with one.
 - A node cannot tell other honest nodes' bids from outside demand. While theirs fill half of each block,
   the market rate does not rise, but it does not fall either.
+
+## The rules as built at `a92db785`
+
+### Classes
+
+| Class | Holds | Slots in a block, with the classes above | Must leave |
+|---|---|---|---|
+| Move | Game moves, demands, leases, channel roots, bonds | 270 | Nothing |
+| Reject | Rejects and the nodes of their trees | 270 | The moves' reserve |
+| Exit | Payouts and their checkpoints, an operator's posts of demanded data, connector proofs, Redeems, the node's own Repays | 280 | The whole reserve |
+| Routine | Claims, peers' Repays, other checkpoints, a watcher's posts of data, connectors | 285 | The whole reserve |
+
+The **fee reserve** is `challenge_reward`, half for moves and half for Rejects, plus four times the
+current cost of the pending and forecast ones. A node that has not held `challenge_reward` since its
+start keeps half of its coins in place of it. A stake, a bond or a deposit that the node makes on purpose
+may use the fixed part.
+
+### Expedited posts
+
+Two kinds of Exit post bid more:
+
+| Post | First bid | After it is outbid | Cap |
+|---|---|---|---|
+| **Expedited:** a fronted Payout, and the checkpoint for which it waits. These take the first slots of their class, so no backlog of the node delays them. | Above twice the market rate | Doubles, from at least 1,024 | [The withdrawals' fees and a subsidy](../docs/bridge.md#fronting) |
+| An operator's demanded data | The market rate, because these posts fill most of a block | The same | `challenge_reward` |

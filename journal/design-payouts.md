@@ -1,6 +1,6 @@
 # Design notes: fronting and redeeming
 
-As built at `0f7965b`. [The manual](../docs/withdrawals.md) has the delays, capital and limits.
+As built at `0f7965b`. [The manual](../docs/bridge.md#withdrawals) has the delays, capital and limits.
 
 ## Fronting
 
@@ -59,7 +59,7 @@ connected watcher holds the last blocks, and settles them once [a user posts a r
 
 ## In the wallet
 
-1. The wallet signs against a [connector](../docs/withdrawals.md#connectors), which a node creates, so the
+1. The wallet signs against a [connector](../docs/bridge.md#withdrawals), which a node creates, so the
    user needs no base coin. `new`, `deposit` and each withdrawal request a spare one for the next
    withdrawal. If the spare is not final yet, the wallet waits up to 6 blocks.
 2. The side ledger debits the account, and an operator pays on the base ledger, normally in the
@@ -78,3 +78,54 @@ exits, they are posted one base block apart.
 The wallet reports a withdrawal as failed only if every watcher says so. It waits 30 blocks for one that does
 not answer. If the balance no longer covers a file's row, that row holds no nonce, and the later ones stay
 unfinished.
+
+## The rules as built at `a92db785`
+
+### The budget for free requests
+
+Connectors, spares and relays share one queue at each node. Up to 256 share a transaction.
+
+| Resource | At once | Refill for each block |
+|---|---|---|
+| Requests, first come, first served | 16,384 | 768 |
+| Requests, shared by settled balance | 16,384 | 768 |
+| Base fees | `challenge_reward` / 10; one post up to `challenge_reward`, if the base fee needs it | `challenge_reward` / 1,440 |
+
+The second part favours senders with more balance for each recent request, so a flood gains nothing from many accounts.
+`rate_limited` means that a request was refused, and `timeout` that it is queued.
+
+### Checkpoints before Payouts
+
+An operator pays a withdrawal once a final [checkpoint](../docs/settlement.md#checkpoints) of its own log holds it. A fork that comes
+earlier is seen before any payment, and a later one cannot displace that checkpoint.
+
+| Blocks after the receipt | Event |
+|---|---|
+| 1 | The checkpoint of the operator on turn confirms. If that operator had already posted one for this block, the next operator's confirms in block 2. |
+| 3 | If neither has confirmed, the checkpoints of all operators do. |
+| 6 | The checkpoint of block 1 is final, and four operators may pay. All others may pay one block later. |
+| 7 | The Payout confirms. With absent posters and absent first payers, it confirms in block 10. |
+
+The checkpoint and the Payout are [expedited](design-fees.md#expedited-posts). Each bids up to the fees of its withdrawals, plus a subsidy of
+`challenge_reward` / 1,440 in a block, which is 69,444 by default. An operator pays only withdrawals whose fees together cover the base fee,
+and one whose own fee is below the base fee comes after the others.
+
+### The audit of checkpoints
+
+Each operator checks that settlement will reach its replica's state:
+
+- The two had the same state at some settled checkpoint.
+- Every checkpoint since then has the operator's own log, and declares the size and the imports that the operator computes from the segments.
+- The checkpoint is certain to settle before [forced progress](../docs/settlement.md#forced-progress), and any demanded data has `max_availability_delay` blocks left to be posted.
+- The operator could post the unsettled data up to that checkpoint alone: 6 GB, and 45 MB more for each block that it spans.
+
+Otherwise it fronts nothing that a later checkpoint holds, logs the reason, and sets `tovana_fronting_suspended` to 1. Those withdrawals are paid
+by other operators, or once they have settled. A restart does not interrupt the audit. After forced progress, a snapshot from a peer, or an absence in which
+a new checkpoint settled, the operator fronts again once one more checkpoint has settled.
+
+### Answers without a quorum
+
+Without a quorum, a watcher answers account and withdrawal queries from its settled ledger, as every node does until forced progress has ended. A watcher
+that restarts during the outage answers them again once the last checkpoint has settled. During forced progress it answers
+`unavailable` for an account whose operations have receipts and are yet to settle, because an exit would take their funds.
+In the first 1,380 blocks after its start, it does so for a balance that lacks an unsettled credit too.

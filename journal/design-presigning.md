@@ -1,6 +1,6 @@
 # Design notes: presigning and permits
 
-As built at `0f7965b`. [The manual](../docs/deposits.md) has the formats and limits. The options that were tried
+As built at `0f7965b`. [The manual](../docs/bridge.md#deposits) has the formats and limits. The options that were tried
 are in [presigning-cost.md](presigning-cost.md) and [deposit-permits.md](deposit-permits.md).
 
 | Transaction | Presigned by | Signatures a vault, with 41 signers |
@@ -113,3 +113,20 @@ certificates that no wallet used. Graphs of repaid vaults are not deleted.
 | `cargo test -p tovana-bridge` | Every spend on the real base ledger; each fault of a signer or a coordinator; mutated messages; 2,000 seeded schedules with lost and replayed messages, crashes and old disks |
 | `cargo test -p tovana-cli --test cluster deposits::` | On real processes: no credit at 5 confirmations and one at 6, across reorgs of depth 1 to 5 with the deposit mined again or double-spent, and on nodes that start again with an empty disk; recovery of graphs; API errors |
 | `cargo test -p tovana-cli --test cluster deposit_permits` | Era 2: a credit with every operator dead, revocation and cancellation, and a deposit after floods |
+
+## Limits as built at `a92db785`
+
+| Limit | Value |
+|---|---|
+| Inputs of a deposit | 64 |
+| Vaults of a deposit, and of a batch | 64 |
+| Signers | 80 |
+| Channels for which a claimant signs Reject in a batch | 112 |
+| Vaults that users may request, at each node | A burst of 512, and 2 a base block |
+| Unfunded vaults of one coordinator, at each watcher | 1,024 |
+| Vault indexes that one coordinator may reserve | A burst of 16,384, and 32 a base block (46,080 a day), while it has a seat |
+| Highest vault index | 1,310,720 + 512 × base height, and 2^30. For a former watcher's reservations it stops growing `certificate_lifetime` after its last lease. |
+
+A request costs its sender nothing, so half of a node's vaults are first come, first served, and half
+are [shared by balance](design-payouts.md#the-budget-for-free-requests). Here the balance is the value of
+the inputs, each counted in proportion to its confirmations, up to 60.

@@ -15,7 +15,7 @@ nodes, and none of their ledger rules. It trusts only the genesis and the client
 
 ## Promises and their checks
 
-P1 to P4 are stated, with their assumptions, in [the architecture](../docs/architecture.md#promises-and-what-they-assume).
+P1 to P4 are stated, with their assumptions, in [the architecture](../docs/architecture.md#promises).
 Test files are in `crates/cli/tests/cluster` unless a crate is named.
 
 ### Checked on every record
@@ -149,7 +149,7 @@ certified within 10 s, and their withdrawals paid within 10 blocks.
 | `abuse` | The requests and failures of each kind |
 | `abuse_sender_cost` | The senders' base and side fees, without the slashed stake |
 | `abuse_node_cost` | The honest nodes' base fees, above those of the baseline |
-| `free_request_budget` | The sum of their [budgets](../docs/withdrawals.md#the-budget-for-free-requests). Beyond it, they must pay less than the senders. |
+| `free_request_budget` | The sum of their [budgets](design-payouts.md#the-budget-for-free-requests). Beyond it, they must pay less than the senders. |
 
 ## The load generator
 

@@ -45,7 +45,7 @@ Audits broke the first design in five ways. 21,000 Rejects with earlier deadline
 the 240 slots. Bids that were withdrawn before the block cut a watcher's 80 billion to under 200,000, for
 1.3 billion. Outbidding a conflict cost 40% of the coins for one Reject. Millions of dust outputs made the
 coin listing time out. And 40 posters spent 98% of their capital on outbidding each other. In each case
-the broadcaster acted on something that was free to the attacker. [Fees](../docs/fees.md) has the result.
+the broadcaster acted on something that was free to the attacker. [Fees](../docs/disputes.md#bidding-for-block-space) has the result.
 
 | Question | Option | Verdict |
 |---|---|---|

@@ -15,7 +15,7 @@ rotation on some 30 idle machines gave 600 to 1,100 runs in a quarter of an hour
 | `guard_that_lags_behind…`, `…from_its_mirror_alone` | 2 in 33; 6 in 180 | **Product.** A cancelled post stays in the mempool. A Payout or a Forfeit reused its coin at no higher rate, and lost a block. Coin selection now avoids or outbids such coins. |
 | `replacing_every_operator…` | 4 in 10 | **Product**, from an audit's fix. A client ignored committee changes below its newest header. But a header after a change also verifies under the old committee, if its voters kept their indexes. The client then refused other receipts for good. |
 | `a_watcher_waits_for_its_settlement…` | 5 in about 10 | Test. It mined 1,440 blocks before the erased watcher knew the vault, and none afterwards. |
-| `a_watcher_that_cannot_recover…` | About 1 in 5 | Test. It deleted a channel that an operator had just accepted. That such a loss is permanent is an [open fault](../README.md#known-issues). |
+| `a_watcher_that_cannot_recover…` | About 1 in 5 | Test. It deleted a channel that an operator had just accepted. That such a loss is permanent is an [open fault](../docs/known-issues.md). |
 | `resumed_devnet_upgrades…` | 2 in 7 | Test. It restarted the base ledger before a faucet coin had confirmed. |
 | `records_without_a_good_copy…` | 2 in 391 | Test, by reading. It mined past the Challenge of a second channel. |
 | `a_signer_with_only_its_seed…` | Once | Test. It mined 6 blocks, sometimes before the erased watcher had posted its new permits, and none afterwards. |

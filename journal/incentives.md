@@ -47,7 +47,7 @@ Era 2 pays none. The payer keeps the withdrawal's fee, which is also what operat
 
 ## The search
 
-Each history has 120 random actions by a random coalition, with honest turnover. [The threat model](../docs/threat-model.md#penalties-rewards-and-fees) has the counts.
+Each history has 120 random actions by a random coalition, with honest turnover.
 
 - The first version had a rollover in 2 of 48 histories, because members were slashed early. Delaying the first
   false Claim raised that to a fifth.
@@ -57,3 +57,12 @@ Each history has 120 random actions by a random coalition, with honest turnover.
   for good. [A later audit](audit-p3-3.md) found that it also allowed a theft, and fixed both.
 
 It has no Releases, upgrades, demands, double votes or base fees.
+
+`TOVANA_COALITION_SEEDS=1000 cargo test -p tovana-ledger --test rules coalitions -- --nocapture` gave these counts:
+
+| Histories of 1,000 in which | Era 1 | Era 2 |
+|---|---|---|
+| A false Claim costs less than half a stake | 37 | 0 |
+| An honest seated member loses stake | 958 | 0 |
+| Honest leavers pay more than 0.01% of what rolled over | 44 | 0 |
+| A coalition gains more than those fees | 337 | 0 |

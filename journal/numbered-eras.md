@@ -69,3 +69,25 @@ so any difference between the two lets a faulty claimant take the bond. One tag 
 | **The new rules start `availability_window` after the commit** | Chosen. It covers a challenger's absence, and the challenger closes the channel once it sees the commit. No deadline needs a seal so soon, and a checkpoint from after the commit keeps all of `max_availability_delay` for its prefixes. |
 
 `image_of_era_2_stays_true_for_availability_window_after_the_commit` runs the frozen image over those blocks, with a seal in each.
+
+## Adding an era
+
+An era is selected by `program_root`, so no format has an era number. Each frozen root selects its era, and any other root selects the newest one,
+because an image cannot contain its own root.
+
+1. Freeze the newest era. Pin its root in `Era::get_frozen_root` and in `programs.rs`, record its [golden digests](#frozen-eras), and point `guest/build.sh` at a new image.
+2. Add the variant to `Era`, its image to `tovana_prover`, and its flag to `EraFlags`. The compiler lists what is missing.
+3. Put each new rule behind `get_era() >= Era::N` in `tovana_ledger::Rules`. Derive new windows there, since stored `Parameters` and `EraParameters` keep their fields.
+   A rule that could act within `availability_window` of the commit tests `schedule::get_active_era` instead, as every new tag does.
+4. Add its module to `crates/ledger/tests/rules/main.rs`, which runs the `eras` tests in it, and add a fuzz target.
+
+### Frozen eras
+
+The images of eras 1 and 2 are never rebuilt, but nodes execute those eras with today's sources. Four kinds of test keep the two equal.
+
+| Test | Fails if |
+|---|---|
+| `programs::` in `tovana-prover` | The root of a frozen image changes. |
+| `agreement::` and `worst_case::` in `tovana-prover` | A native step differs from the image of its era, or of any later one. For `W` blocks after the commit of era 3, the image of era 2 must agree too. |
+| `frozen_eras::` in `tovana-settlement` | A state or an event changes in one of 40 seeded histories, which have outages, takeovers, early settlement and commits. |
+| `frozen_outages` in `tovana-ledger` | The same, in 48 histories of era 2 whose outages overdraw accounts. |

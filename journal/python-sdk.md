@@ -17,3 +17,8 @@ would pay twice. After a refusal, the SDK now reads the key's record and follows
 
 **Why failures are stored.** Resuming a withdrawal renews its deadline. An expired one that was reported as failed could
 otherwise execute after the caller had replaced it.
+
+## Speed
+
+With a debug build and a local devnet on 32 busy cores, `send_batch` pays 5,000 new accounts in 1.4 to 1.8 s (`e2e/time_python_batch.py`).
+One thread makes 3 separate payments a second, 32 make 900, and 256 make 3,400 (`e2e/time_python_threads.py`).

@@ -62,3 +62,16 @@ With both, the module is ready after 4.6 to 4.7 s, where it took 5.8 to 6.1 s. C
 
 A model that did not write the wallet read its screenshots. "Add money" asked for an amount above the address that must be paid first, so it now has two numbered steps. A withdrawal to the wallet's own
 base address left no trace on the home screen, which now shows those coins. An empty wallet did not say how to get money, and "Cancel the link" looked like "Copy".
+
+## Speed at `a92db785`
+
+`npm --prefix clients run benchmark` gave these ranges in five runs. Chromium emulated a 1.6 Mbit/s link with 150 ms round trips, and a CPU slowed four times.
+The network was a release build of 4 operators over HTTP, on a machine with 32 cores and a load average of 105 to 200. The emulation has no TLS handshakes.
+
+| | First screen | WebAssembly ready | Connected | From the tap to the verified receipt |
+|---|---|---|---|---|
+| First load | 1.1 to 1.3 s | 4.6 to 4.7 s | 5.0 to 5.2 s | |
+| Later load | 0.6 to 0.8 s | 0.4 to 0.6 s | 0.7 to 1.1 s | 0.4 to 0.5 s |
+| After a month of base blocks unused | 0.6 to 0.7 s | 0.4 to 0.5 s | 1.2 to 1.4 s | 0.5 s |
+
+The module has 765 kB with Brotli. The first screens need no module, so the user types a password while the wallet loads and connects. Only a link's screen waits for both.

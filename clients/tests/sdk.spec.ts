@@ -293,7 +293,7 @@ test("the packed SDK installs outside the checkout, and runs the manual's exampl
   const [{ wallet, mnemonic }, recipient] = [await devnet.createUser(), generateAddress()];
   const cwd = await mkdtemp(join(tmpdir(), "tovana-project-"));
   await runProgram(join(REPOSITORY, "clients/tests/install-packed"), [cwd]);
-  const manual = await readFile(join(REPOSITORY, "docs/typescript.md"), "utf8");
+  const manual = await readFile(join(REPOSITORY, "docs/sdks.md"), "utf8");
   await writeFile(join(cwd, "pay.ts"), /```ts\n(.*?)```/s.exec(manual)?.[1] ?? "");
   await copyFile(join(devnet.directory, "network.toml"), join(cwd, "network.toml"));
   const modules = join(REPOSITORY, "clients/node_modules");

@@ -1,4 +1,4 @@
-"""The verifying SDK of Tovana, which binds the Rust SDK. docs/python.md is its manual."""
+"""The verifying SDK of Tovana, which binds the Rust SDK. docs/sdks.md is its manual."""
 
 from ._native import generate_mnemonic
 from .client import Account, Client, Payment, PaymentStream, Statement, StatementEntry

@@ -18,7 +18,7 @@ use crate::dispute_steps::{
 use crate::support::{EXECUTABLE, Fixture};
 
 const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
-const MANUAL: &str = include_str!("../../../../docs/operating.md");
+const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
 
 pub fn list_dashboard_queries() -> Vec<String> {
     let dashboard: serde_json::Value = serde_json::from_str(DASHBOARD).unwrap();
@@ -105,7 +105,7 @@ fn each_alert_and_each_duty_has_a_runbook_entry() {
     }
     // The error quotes every variant.
     let error = serde_json::from_str::<Duty>(r#""""#).unwrap_err().to_string();
-    let (duties, table) = (error.split_once("one of").unwrap().1, MANUAL.split_once("### Duties"));
+    let (duties, table) = (error.split_once("one of").unwrap().1, MANUAL.split_once("## Duties"));
     for duty in duties.split('`').skip(1).step_by(2) {
         assert!(table.unwrap().1.contains(&format!("`{duty}`")), "the runbook lacks {duty}");
     }

@@ -1,4 +1,4 @@
-//! A second implementation of the watcher registry, as `docs/watcher-registry.md` describes it.
+//! A second implementation of the watcher registry, as `journal/watcher-registry.md` specifies it.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Which segments have settled, computed from the table in docs/settlement.md and from nothing in
+//! Which segments have settled, computed from journal/design-settlement.md and from nothing in
 //! the code under test. In era 2 the caller supplies how many checkpoints the budget covers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

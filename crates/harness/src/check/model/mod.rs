@@ -1,4 +1,4 @@
-//! A second implementation of the ledger, as `docs/ledger.md` and `docs/era-1.md` describe it.
+//! A second implementation of the ledger, as `journal/design-ledger.md` specifies it.
 //!
 //! Only its test may import `tovana_ledger`. It keeps plain maps and no counters: a total is summed
 //! from the records when it is needed, so an accounting error in the nodes has no counterpart here.
@@ -43,7 +43,7 @@ use super::{Chain, ChainTransaction};
 /// The most vaults, payments or operations of one base transaction that count.
 const MAX_TAG_ITEMS: usize = 256;
 
-/// The error is a code of `docs/ledger.md`. A rule changes nothing before its last check.
+/// The error is a code of `LedgerError`. A rule changes nothing before its last check.
 type RuleResult<T = ()> = Result<T, &'static str>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
