@@ -268,3 +268,6 @@ height of the last epoch boundary plus 1, and side heights continue from 2^24 ti
 A takeover is an entry of `/v1/committees` whose certificate has view 0 and is that of its `next_committee`. A client
 (in `tovana_client`, with `accepts_takeovers=True`) accepts it if those voters are more than a third of the previous committee, and [every live cosigning watcher confirms it](watcher-registry.md#wallets). Otherwise the user must name the new one, with
 `--trust-committee` or `Verifier::trust_committee`.
+
+After an outage of 30 days, the first checkpoint's imports take about 500 heights to execute. `inclusion_timeout` is at most
+4,096, which keeps one height under 2^32 steps.
