@@ -90,7 +90,7 @@ fn format_summary(status: &NodeStatus) -> String {
         format!("exits need one by base height {}: {reason}", seal.deadline)
     });
     let unsettled =
-        format!("{}% of the limit (rationing starts above 62%)", status.unsettled_data_percent);
+        format!("{}% of the limit (rationing starts above 75%)", status.unsettled_data_percent);
     format_rows([
         ("ready", Some(readiness)),
         ("address", Some(status.address.to_string())),
