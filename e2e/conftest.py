@@ -18,6 +18,11 @@ pytest_plugins = ["sdk_user"]
 
 TARGET_DIRECTORY = Path(__file__).parents[1] / "target"
 EXECUTABLE = os.environ.get("TOVANA_EXECUTABLE", str(TARGET_DIRECTORY / "debug/tovana"))
+RELEASED_DIRECTORY = Path(
+    os.environ.get("TOVANA_RELEASED_DIRECTORY", TARGET_DIRECTORY / "released")
+)
+# The earlier releases that have a Python SDK.
+RELEASED_COMMITS = ["2ed60bf", "c4f46e39"]
 TIMEOUT_SECONDS = 300
 # Odd and above 2^53, so that a reader that uses floating point shows another number.
 STARTING_BALANCE = 9_007_199_254_740_993
@@ -25,6 +30,16 @@ BLOCK_INTERVAL_MS = 300
 DEVNET_OPTIONS = (
     f"--accounts 1 --starting-balance {STARTING_BALANCE} --block-interval {BLOCK_INTERVAL_MS}ms"
 )
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "released: needs the SDKs of the earlier releases")
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    is_built = all((RELEASED_DIRECTORY / commit / "python").exists() for commit in RELEASED_COMMITS)
+    if item.get_closest_marker("released") and not is_built:
+        pytest.skip("needs `.ci/upgrade --build-only`")
 
 
 @dataclass

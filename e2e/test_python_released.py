@@ -1,20 +1,14 @@
 """The package `tovana` on the state directories of released SDKs."""
 
-import os
 import shutil
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 import tovana
-from conftest import TARGET_DIRECTORY
+from conftest import RELEASED_COMMITS, RELEASED_DIRECTORY
 from sdk_user import AMOUNT, BALANCE, User, create_user, generate_address
 from tovana import Row
-
-RELEASED_DIRECTORY = Path(
-    os.environ.get("TOVANA_RELEASED_DIRECTORY", TARGET_DIRECTORY / "released")
-)
-COMMITS = ["2ed60bf", "c4f46e39"]
 
 # Adds two kill points to a released SDK: after its first save, and before its second.
 RELEASED_SETUP = """
@@ -30,10 +24,7 @@ tovana._store.Store.save_state = save_state
 wallet = tovana.Wallet(client, mnemonic, state_directory)
 """
 
-pytestmark = pytest.mark.skipif(
-    not all((RELEASED_DIRECTORY / commit / "python").exists() for commit in COMMITS),
-    reason="needs `.ci/upgrade --build-only`",
-)
+pytestmark = pytest.mark.released
 
 
 def run_released(
@@ -41,7 +32,7 @@ def run_released(
     source: str,
     kill_point: str = "",
     state_name: str = "state",
-    commit: str = COMMITS[-1],
+    commit: str = RELEASED_COMMITS[-1],
 ) -> None:
     package_directory = RELEASED_DIRECTORY / commit / "python"
     user.run_program(RELEASED_SETUP + source, state_name, kill_point, package_directory)

@@ -15,16 +15,13 @@ import tovana
 from conftest import (
     DEVNET_OPTIONS,
     EXECUTABLE,
-    TARGET_DIRECTORY,
+    RELEASED_DIRECTORY,
     TIMEOUT_SECONDS,
     Devnet,
     start_devnet,
 )
 from tovana import Client, Row, Wallet
 
-RELEASED_DIRECTORY = Path(
-    os.environ.get("TOVANA_RELEASED_DIRECTORY", TARGET_DIRECTORY / "released")
-)
 NEWEST_ERA = 3
 BALANCE = 10_000_000
 DEPOSIT_AMOUNT = 1_000_000
@@ -57,10 +54,7 @@ payment = client.stream_payments(recipient).receive_payment(300)
 print(json.dumps([payment.amount, payment.reference, bool(payout.txid), wallet.get_base_balance()]))
 """
 
-pytestmark = pytest.mark.skipif(
-    not all((RELEASED_DIRECTORY / it / "python").exists() for it in ("2ed60bf", "c4f46e39")),
-    reason="needs `.ci/upgrade --build-only`",
-)
+pytestmark = pytest.mark.released
 
 
 @dataclass

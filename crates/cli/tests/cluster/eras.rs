@@ -299,7 +299,6 @@ async fn late_deposit_is_swept_after_every_member_has_lost_its_disk() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes minutes"]
 async fn vaults_of_an_absent_former_member_roll_over_on_command() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
     let mut config =

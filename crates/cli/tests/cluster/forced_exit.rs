@@ -33,7 +33,6 @@ async fn watcher_pays_every_exit_and_is_repaid_with_all_operators_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes minutes"]
 async fn scenario_passes_beside_a_faulty_watcher() {
     let mut fixture = Fixture::acquire().await;
     (fixture.options.parameters, fixture.options.has_faulty_watcher) =

@@ -190,13 +190,11 @@ async fn watcher_posts_an_honest_checkpoint_that_is_demanded_with_no_operator_le
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes minutes"]
 async fn scenario_passes() {
     Fixture::acquire().await.pass_scenario("quorum-loss").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes minutes"]
 async fn scenario_passes_beside_a_faulty_watcher() {
     let mut fixture = Fixture::acquire().await;
     fixture.options.has_faulty_watcher = true;

@@ -235,8 +235,8 @@ fn update_reads_only_the_vaults_that_changed() {
 }
 
 #[test]
-#[ignore = "a measurement, which takes minutes to set up"]
-fn update_reads_only_the_vaults_that_changed_among_200_000() {
+#[ignore = "a benchmark, which takes minutes to set up"]
+fn measure_an_update_among_200_000_vaults() {
     check_incremental_update(200_000);
 }
 

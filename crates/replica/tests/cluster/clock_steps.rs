@@ -10,7 +10,8 @@ fn run_with_adjustable_clock() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let library = directory.path().join("fast_clock.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/fast_clock.c");
-    let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    let arguments = ["-Wall", "-Wextra", "-Werror", "-shared", "-fPIC", source, "-o"];
+    let status = Command::new("cc").args(arguments).arg(&library).status();
     assert!(status.unwrap().success());
     let output = Command::new(std::env::current_exe().unwrap())
         .arg("clock_steps::")

@@ -96,8 +96,8 @@ fn exits_are_paid_within_two_days_or_wait_for_capital_without_a_refund() {
 }
 
 #[test]
-#[ignore = "a measurement, which takes minutes"]
-fn rates_of_100_000_exits_suffice_for_all_users() {
+#[ignore = "a benchmark, which takes minutes"]
+fn measure_the_payment_rate_of_100_000_exits() {
     let start = Instant::now();
     let payments = check_exits(100_000);
     let payment_height = payments.extrapolate_end_height();

@@ -248,8 +248,8 @@ fn watchers_start_with_different_proofs() {
 }
 
 #[test]
-#[ignore = "a measurement, which takes minutes"]
-fn any_number_of_watchers_proves_and_pays_65_536_exits_near_the_limits() {
+#[ignore = "a benchmark, which takes minutes"]
+fn measure_the_blocks_to_prove_and_pay_65_536_exits() {
     const EXIT_COUNT: usize = 65_536;
     // A proof beyond the limit of its block is repeated 7 blocks later, so the last ones are slow.
     const TAIL_BLOCKS: usize = 32;
