@@ -1,5 +1,6 @@
 //! `tovana bench`: open-loop load against a devnet's accounts, with every receipt verified.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -120,7 +121,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     if arguments.audit {
-        audit_devnet(&client, &arguments.output_directory, &history, Coverage::Partial).await?;
+        let directory = &arguments.output_directory;
+        audit_devnet(&client, directory, &history, Coverage::Partial, BTreeSet::new()).await?;
     } else {
         mark_unaudited(&arguments.output_directory)?;
     }

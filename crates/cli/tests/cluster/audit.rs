@@ -1,5 +1,6 @@
 //! The audit after a failed script, and over connections that break.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
@@ -96,7 +97,8 @@ async fn audit_survives_broken_connections() {
         let history = HistoryWriter::create(&directory)?;
         history.copy_requests(&run.options.output_directory)?;
         network.save(&directory.join(NETWORK_FILE_NAME))?;
-        audit_devnet(&Client::new(network)?, &directory, &history, Coverage::Complete).await
+        let client = Client::new(network)?;
+        audit_devnet(&client, &directory, &history, Coverage::Complete, BTreeSet::new()).await
     };
     let config = fixture.options.build_devnet_config();
     assert_passed(Run::execute(&fixture.options, config, script).await.unwrap());

@@ -38,6 +38,7 @@ const FAULTS: &[(Fault, &[&str])] = &[
     (|it| edit_log(it, |commits| commits.truncate(9)), &["before the audit began"]),
     (inflate_operator_account, &["reports the account"]),
     (lose_transfer, &["is not at its position under"]),
+    (fail_node, &["failed the audit at"]),
     (lose_last_receipt, &["is not at its position in the certified log"]),
     (undo_transfer, &["reports the account"]),
     (credit_deposit_twice, &["reports the account"]),
@@ -129,6 +130,11 @@ fn inflate_operator_account(evidence: &mut Evidence) {
 
 fn lose_transfer(evidence: &mut Evidence) {
     evidence.ledger.as_mut().unwrap().unproven_operations.insert(evidence.transfers[0].id);
+}
+
+fn fail_node(evidence: &mut Evidence) {
+    let address = derive_key(evidence, NodeId::Operator(0)).get_address();
+    get_ledger(evidence).failed_nodes.insert(address, "wrong answer".into());
 }
 
 fn lose_last_receipt(evidence: &mut Evidence) {

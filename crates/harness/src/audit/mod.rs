@@ -2,6 +2,7 @@
 
 mod chain_recorder;
 mod log_recorder;
+mod node_pool;
 mod records;
 mod requests;
 
@@ -9,9 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context as _, ensure};
-use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
 use tovana_chain::BaseClient;
 use tovana_client::api::{Account, MAX_LISTED_ACCOUNTS, WithdrawalState, route};
 use tovana_client::{Client, NodeClient};
@@ -20,6 +19,7 @@ use tovana_protocol::{Address, OperationId, Role, SideHeight};
 
 pub(crate) use self::chain_recorder::ChainRecorder;
 use self::log_recorder::LogRecorder;
+use self::node_pool::NodePool;
 pub use self::records::{AccountAudit, AuditRecord, Coverage, LedgerAudit};
 use self::requests::{
     allow_missing, call_node, get_height, is_reachable, list_committees, prove_position,
@@ -29,35 +29,36 @@ use crate::check::Evidence;
 use crate::history::{Acknowledgement, HistoryWriter, Outcome, Record};
 use crate::wait::wait_until;
 
-const CONCURRENT_REQUESTS_PER_NODE: usize = 64;
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Reads from `nodes` after all clients have stopped.
 pub(crate) struct Auditor<'a> {
     client: &'a Client,
-    nodes: Vec<&'a NodeClient>,
+    nodes: NodePool<'a>,
 }
 
-/// Audits a devnet that this process did not start, and whose base clock keeps running.
+/// Audits a devnet that this process did not start, and whose base clock keeps running. It reads
+/// nothing from `faulty_members`.
 pub async fn audit_devnet(
     client: &Client,
     output_directory: &Path,
     history: &HistoryWriter,
     coverage: Coverage,
+    faulty_members: BTreeSet<Address>,
 ) -> anyhow::Result<()> {
     let mut chain = ChainRecorder::create(output_directory)?;
-    let auditor = Auditor::connect(client, client.get_nodes()).await?;
-    auditor.record_audit(output_directory, history, &mut chain, coverage, BTreeSet::new()).await
+    let mut nodes = client.get_nodes().to_vec();
+    nodes.retain(|node| !faulty_members.contains(&node.get_entry().address));
+    let auditor = Auditor::connect(client, &nodes).await?;
+    auditor.record_audit(output_directory, history, &mut chain, coverage, faulty_members).await
 }
 
 impl<'a> Auditor<'a> {
     /// Keeps those of `nodes` that answer.
     pub async fn connect(client: &'a Client, nodes: &'a [NodeClient]) -> anyhow::Result<Self> {
         let probe_node = async |node: &'a NodeClient| is_reachable(node).await.then_some(node);
-        let nodes: Vec<_> =
-            join_all(nodes.iter().map(probe_node)).await.into_iter().flatten().collect();
-        ensure!(!nodes.is_empty(), "no node is left to audit");
-        Ok(Self { client, nodes })
+        let nodes = join_all(nodes.iter().map(probe_node)).await.into_iter().flatten();
+        Ok(Self { client, nodes: NodePool::new(nodes)? })
     }
 
     /// Adds the final state, the side log and the rest of the base chain to `output_directory`.
@@ -76,10 +77,11 @@ impl<'a> Auditor<'a> {
             let addresses = Vec::from_iter(evidence.collect_addresses(&ledger.members));
             history.append_records(&self.read_accounts(&addresses).await?)?;
         }
-        let mut log = LogRecorder::new(&self.nodes, output_directory);
-        log.record_commits(self.get_newest_height().await?).await?;
-        let committees = try_join_all(self.nodes.iter().map(|node| list_committees(node))).await?;
+        let mut log = LogRecorder::new(&self.nodes.list_nodes(), output_directory);
+        log.record_commits(self.list_heights().await?.pop().unwrap_or_default()).await?;
+        let committees = self.nodes.ask_all(list_committees).await?;
         ledger.committees = committees.into_iter().max_by_key(Vec::len).unwrap_or_default();
+        ledger.failed_nodes = self.nodes.list_exclusions();
         history.append_records(&[Record::Audit(AuditRecord::Ledger(Box::new(ledger)))])?;
 
         let network = self.client.get_network();
@@ -88,9 +90,20 @@ impl<'a> Auditor<'a> {
         log.record_fork(&chain.chain).await
     }
 
-    async fn get_newest_height(&self) -> anyhow::Result<SideHeight> {
-        let heights = try_join_all(self.nodes.iter().map(|node| get_height(node))).await?;
-        heights.into_iter().max().context("no node is left to audit")
+    /// Returns the nodes' side heights in ascending order.
+    async fn list_heights(&self) -> anyhow::Result<Vec<SideHeight>> {
+        let mut heights = self.nodes.ask_all(get_height).await?;
+        heights.sort_unstable();
+        Ok(heights)
+    }
+
+    async fn wait_for_height(&self, height: SideHeight) -> anyhow::Result<()> {
+        let description = format!("the node has side block {height}");
+        let wait_for_node = async |node| {
+            let has_caught_up = async || Ok(get_height(node).await? >= height);
+            wait_until(&description, CATCH_UP_TIMEOUT, has_caught_up).await
+        };
+        self.nodes.ask_all(wait_for_node).await.map(drop)
     }
 
     async fn read_ledger(
@@ -99,18 +112,19 @@ impl<'a> Auditor<'a> {
         coverage: Coverage,
         faulty_members: BTreeSet<Address>,
     ) -> anyhow::Result<LedgerAudit> {
-        let start_height = self.get_newest_height().await?;
-        for node in &self.nodes {
-            let description = format!("{} catches up", node.get_entry().api_url);
-            let has_caught_up = async || Ok(get_height(node).await? >= start_height);
-            wait_until(&description, CATCH_UP_TIMEOUT, has_caught_up).await?;
-        }
+        // A proof can be verified at once, so the proofs come first, and exclude the nodes that lie.
+        let unproven_operations = self.list_unproven_operations(evidence).await?;
+        let heights = self.list_heights().await?;
+        // No minority of the nodes can choose the median.
+        let start_height = heights[heights.len() / 2];
+        self.wait_for_height(start_height).await?;
         // The totals come first: their base_height tells which of a node's two ledgers answers.
-        let totals = call_node(self.nodes[0], &route::GET_TOTALS, &()).await?;
-        let members = call_node(self.nodes[0], &route::LIST_MEMBERS, &()).await?;
+        let node = self.nodes.list_nodes()[0];
+        let totals = call_node(node, &route::GET_TOTALS, &()).await?;
+        let members = call_node(node, &route::LIST_MEMBERS, &()).await?;
         let seated = members.iter().filter(|status| status.is_active);
         let equivocations =
-            self.nodes.iter().map(|node| call_node(node, &route::LIST_EQUIVOCATIONS, &()));
+            self.nodes.ask_all(|node| call_node(node, &route::LIST_EQUIVOCATIONS, &()));
         Ok(LedgerAudit {
             coverage,
             request_count: evidence.count_requests(),
@@ -122,8 +136,9 @@ impl<'a> Auditor<'a> {
             members: members.into_iter().map(|status| status.member).collect(),
             committees: Vec::new(),
             withdrawals: self.read_withdrawals(evidence).await?,
-            unproven_operations: self.list_unproven_operations(evidence).await?,
-            equivocations: try_join_all(equivocations).await?.concat(),
+            unproven_operations,
+            equivocations: equivocations.await?.concat(),
+            failed_nodes: BTreeMap::new(),
         })
     }
 
@@ -133,10 +148,9 @@ impl<'a> Auditor<'a> {
         evidence: &Evidence,
     ) -> anyhow::Result<BTreeSet<OperationId>> {
         // Without operators, no state root follows the last block.
-        if self.nodes.iter().all(|node| node.get_entry().role != Role::Operator) {
+        if self.nodes.list_nodes().iter().all(|node| node.get_entry().role != Role::Operator) {
             return Ok(BTreeSet::new());
         }
-        try_join_all(self.nodes.iter().map(|node| wait_for_history(node))).await?;
         let transfers = evidence.transfers.iter().filter_map(|transfer| match transfer.outcome {
             Outcome::Acknowledged(acknowledgement) => Some((transfer.id, acknowledgement)),
             _ => None,
@@ -144,12 +158,22 @@ impl<'a> Auditor<'a> {
         let withdrawals = (evidence.withdrawals.iter())
             .filter_map(|record| Some((record.request.as_ref()?.id, record.acknowledgement?)));
         let operations: Vec<_> = transfers.chain(withdrawals).collect();
+        // A node may overstate its height, and a receipt may be from a fork that was longer.
+        let receipt_height = operations.iter().map(|(_, it)| it.height).max();
+        let node_height = self.list_heights().await?.pop();
+        self.wait_for_height(receipt_height.min(node_height).unwrap_or_default()).await?;
+        self.nodes.ask_all(wait_for_history).await?;
         // Tasks spread the decoding and verification of the proofs over all cores.
         let find_unproven = async |node: &NodeClient, &(id, expected): &(_, Acknowledgement)| {
             let position = tokio::spawn(prove_position(self.client.clone(), node.clone(), id));
-            Ok((position.await?? != Some(expected.get_position())).then_some(id))
+            if position.await?? == Some(expected.get_position()) {
+                return Ok(None);
+            }
+            self.nodes.exclude_node(node, format!("it does not prove acknowledged operation {id}"));
+            Ok(Some(id))
         };
-        Ok(self.map_requests(&operations, find_unproven).await?.into_iter().flatten().collect())
+        let unproven = self.nodes.map_requests(&operations, find_unproven).await?;
+        Ok(unproven.into_iter().flatten().collect())
     }
 
     async fn read_withdrawals(
@@ -158,7 +182,7 @@ impl<'a> Auditor<'a> {
     ) -> anyhow::Result<BTreeMap<OperationId, WithdrawalState>> {
         let requests: Vec<_> = evidence.list_withdrawal_requests().collect();
         // In era 2 the connector identifies a withdrawal, whose nonce may be a substitute.
-        let uses = self.map_requests(&requests, async |node, (sender, request)| {
+        let uses = self.nodes.map_requests(&requests, async |node, (sender, request)| {
             let OutPoint { txid, vout } = request.withdrawal.connector.outpoint;
             let usage = node.call(&route::GET_CONNECTOR_USE, &[sender, &txid, &vout], &()).await;
             Ok(allow_missing(usage)?.flatten().map(|usage| (*sender, usage.nonce)))
@@ -172,7 +196,7 @@ impl<'a> Auditor<'a> {
             Some((request.id, listed_id.or(signed_id)?))
         });
         let lookups: Vec<_> = lookups.collect();
-        let states = self.map_requests(&lookups, async |node, (id, (sender, nonce))| {
+        let states = self.nodes.map_requests(&lookups, async |node, (id, (sender, nonce))| {
             let status = node.call(&route::GET_WITHDRAWAL, &[sender, nonce], &()).await;
             Ok(allow_missing(status)?.map(|status| (*id, status.state)))
         });
@@ -181,24 +205,12 @@ impl<'a> Auditor<'a> {
 
     async fn read_accounts(&self, addresses: &[Address]) -> anyhow::Result<Vec<Record>> {
         let pages: Vec<_> = addresses.chunks(MAX_LISTED_ACCOUNTS).map(<[_]>::to_vec).collect();
-        let pages = self.map_requests(&pages, async |node, page| {
+        let pages = self.nodes.map_requests(&pages, async |node, page| {
             Ok(node.call(&route::LIST_ACCOUNTS, &[], page).await?)
         });
         let build_record = |Account { address, balance, nonce, .. }| {
             Record::Audit(AuditRecord::Account(AccountAudit { address, balance, nonce }))
         };
         Ok(pages.await?.into_iter().flatten().map(build_record).collect())
-    }
-
-    /// Spreads one request per item over the nodes, and keeps the order.
-    async fn map_requests<'b, Item, Output, F: Future<Output = anyhow::Result<Output>>>(
-        &'b self,
-        items: &'b [Item],
-        request: impl Fn(&'b NodeClient, &'b Item) -> F,
-    ) -> anyhow::Result<Vec<Output>> {
-        let (request, targets) = (&request, self.nodes.iter().cycle().zip(items));
-        let requests = targets.map(|(node, item)| retry_request(move || request(node, item)));
-        let limit = CONCURRENT_REQUESTS_PER_NODE * self.nodes.len();
-        stream::iter(requests).buffered(limit).try_collect().await
     }
 }

@@ -48,11 +48,14 @@ pub struct LedgerAudit {
     pub committees: Vec<Committee>,
     /// The state of each recorded withdrawal that the ledger knows.
     pub withdrawals: BTreeMap<OperationId, WithdrawalState>,
-    /// Acknowledged, but a node gave no valid proof of that position against its newest state root.
+    /// Acknowledged, but no node gave a valid proof of that position against its newest state root.
     pub unproven_operations: BTreeSet<OperationId>,
     /// The conflicting votes that any audited node holds.
     #[serde(default)]
     pub equivocations: Vec<Equivocation>,
+    /// The nodes that stopped answering or gave a wrong answer, each with its first failure.
+    #[serde(default)]
+    pub failed_nodes: BTreeMap<Address, String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -140,6 +140,9 @@ impl<'a> AuditedRun<'a> {
                 "missing evidence: the history has {count} requests, and the audit saw {expected}"
             ),
         );
+        for (address, failure) in &self.ledger.failed_nodes {
+            report.add_violation(format!("{address} failed the audit at {failure}"));
+        }
         if self.ledger.coverage == Coverage::Complete {
             let mut addresses = self.evidence.collect_addresses(&self.ledger.members);
             for account in &self.evidence.accounts {

@@ -31,7 +31,7 @@ macro_rules! checks {
 checks! {
     /// P2: receipts agree on one total order, which agrees with nonces and real time.
     ReceiptOrder,
-    /// The record has every request and account that the audit saw.
+    /// The record has every request and account that the audit saw, and no node failed the audit.
     Completeness,
     /// The base chain is the network's, and its transactions are valid.
     BaseChain,

@@ -105,8 +105,7 @@ impl DevnetConfig {
     }
 
     pub fn derive_seed(&self, node: NodeId) -> [u8; 32] {
-        let (kind, index) = node.split_kind();
-        self.get_accounts().derive_seed(kind, index as u64)
+        node.derive_seed(&self.get_accounts())
     }
 
     pub fn derive_keys(&self, node: NodeId) -> Keys {
@@ -140,6 +139,11 @@ impl DevnetConfig {
 }
 
 impl NodeId {
+    pub fn derive_seed(self, accounts: &DevnetAccounts) -> [u8; 32] {
+        let (kind, index) = self.split_kind();
+        accounts.derive_seed(kind, index as u64)
+    }
+
     /// Returns the node's subcommand and index.
     pub(super) fn split_kind(self) -> (&'static str, usize) {
         match self {
