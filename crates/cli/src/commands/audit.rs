@@ -23,7 +23,8 @@ pub struct Arguments {
     /// Receives the merged history.jsonl, base-blocks.hex and report.json.
     #[arg(long = "output-dir", value_name = "DIR")]
     output_directory: PathBuf,
-    /// The histories lack some operations since genesis, so do not check balances.
+    /// The histories lack some operations since genesis, so do not check balances. Request one
+    /// state proof for each segment, not for each receipt.
     #[arg(long)]
     partial: bool,
     /// The nodes that the devnet made misbehave, such as operator-3. No promise applies to them, and

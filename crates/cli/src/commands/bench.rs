@@ -72,7 +72,7 @@ pub struct Arguments {
     /// Start at this UTC time, such as 2027-01-07T12:00:00, so that instances overlap.
     #[arg(long, value_name = "TIME", value_parser = crate::time_argument::parse_time)]
     start_time: Option<SystemTime>,
-    /// Afterwards, prove each acknowledged operation against the newest state root, and check
+    /// Afterwards, find each acknowledged operation in the log of the newest state root, and check
     /// deposits, withdrawals and claims against the base chain.
     #[arg(long)]
     audit: bool,

@@ -6,7 +6,7 @@ mod node_pool;
 mod records;
 mod requests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 use std::time::Duration;
 
@@ -113,7 +113,7 @@ impl<'a> Auditor<'a> {
         faulty_members: BTreeSet<Address>,
     ) -> anyhow::Result<LedgerAudit> {
         // A proof can be verified at once, so the proofs come first, and exclude the nodes that lie.
-        let unproven_operations = self.list_unproven_operations(evidence).await?;
+        let unproven_operations = self.list_unproven_operations(evidence, coverage).await?;
         let heights = self.list_heights().await?;
         // No minority of the nodes can choose the median.
         let start_height = heights[heights.len() / 2];
@@ -146,6 +146,7 @@ impl<'a> Auditor<'a> {
     async fn list_unproven_operations(
         &self,
         evidence: &Evidence,
+        coverage: Coverage,
     ) -> anyhow::Result<BTreeSet<OperationId>> {
         // Without operators, no state root follows the last block.
         if self.nodes.list_nodes().iter().all(|node| node.get_entry().role != Role::Operator) {
@@ -157,7 +158,13 @@ impl<'a> Auditor<'a> {
         });
         let withdrawals = (evidence.withdrawals.iter())
             .filter_map(|record| Some((record.request.as_ref()?.id, record.acknowledgement?)));
-        let operations: Vec<_> = transfers.chain(withdrawals).collect();
+        let mut operations: Vec<_> = transfers.chain(withdrawals).collect();
+        if coverage == Coverage::Partial {
+            // A node hashes a whole segment for each proof. One proof ties the segment to a state
+            // root, and the checker finds the segment's other operations in the side log.
+            let mut segments = HashSet::new();
+            operations.retain(|(_, it)| segments.insert(it.segment_index));
+        }
         // A node may overstate its height, and a receipt may be from a fork that was longer.
         let receipt_height = operations.iter().map(|(_, it)| it.height).max();
         let node_height = self.list_heights().await?.pop();

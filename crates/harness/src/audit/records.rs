@@ -17,7 +17,8 @@ pub enum AuditRecord {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Coverage {
-    /// Other operations may have changed its accounts, so those are not read.
+    /// Other operations may have changed its accounts, so those are not read. The nodes prove one
+    /// acknowledged operation of each segment.
     Partial,
     /// It holds every operation of its accounts since genesis.
     #[default]
