@@ -1,23 +1,22 @@
 #!/usr/bin/env bash
-# Builds the guest and replaces crates/prover/images/era-3.elf. With --check, compares the two
-# instead. The images of eras 1 and 2 are frozen, and are never rebuilt.
+# Builds the guest from the sources, and prints the image's path and SHA-256. It never writes to
+# crates/prover/images, whose images are frozen: a new era copies this one there.
 #
-# The image is a consensus constant, and depends only on the sources, Cargo.lock and the compiler
-# version. The build needs the standard library's source: rustup's rust-src component, or else
-# RUST_SRC_PATH set to the `library` directory of the same version (conda-forge has rust-src).
+# The image depends only on the sources, Cargo.lock and the compiler version. The build needs the
+# standard library's source: rustup's rust-src component, or else RUST_SRC_PATH set to the `library`
+# directory of the same version (conda-forge has rust-src).
 set -euo pipefail
 cd "$(dirname "$0")"
 
 readonly RUST_VERSION=1.95.0
 readonly TARGET=riscv32im-unknown-none-elf
-readonly IMAGE=../crates/prover/images/era-3.elf
 
 fail() {
     echo "error: $*" >&2
     exit 1
 }
 
-[[ $# == 0 || $* == --check ]] || fail "unknown arguments '$*'; usage: guest/build.sh [--check]"
+(($# == 0)) || fail "unknown arguments '$*'; guest/build.sh takes none"
 [[ $(rustc --version) == "rustc $RUST_VERSION "* ]] ||
     fail "the guest needs rustc $RUST_VERSION; found $(rustc --version)"
 library=${RUST_SRC_PATH:-$(rustc --print sysroot)/lib/rustlib/src/rust/library}
@@ -28,12 +27,6 @@ library=${RUST_SRC_PATH:-$(rustc --print sysroot)/lib/rustlib/src/rust/library}
 flags=(-Zunstable-options -Cpanic=immediate-abort -Clink-arg=-Tlink.ld)
 env RUSTC_BOOTSTRAP=1 RUSTC_WRAPPER="$PWD/rustc-wrapper.sh" RUSTFLAGS="${flags[*]}" \
     __CARGO_TESTS_ONLY_SRC_ROOT="$library" \
-    cargo build --release --target $TARGET --target-dir target -Zbuild-std=core,alloc ${1:+--locked}
+    cargo build --release --locked --target $TARGET --target-dir target -Zbuild-std=core,alloc
 
-built=target/$TARGET/release/tovana-guest
-if [[ $# == 0 ]]; then
-    install -m 644 $built $IMAGE
-else
-    cmp $built $IMAGE || fail "crates/prover/images/era-3.elf is stale; run guest/build.sh"
-fi
-sha256sum $IMAGE
+sha256sum "$PWD/target/$TARGET/release/tovana-guest"

@@ -1,7 +1,7 @@
-//! Golden digests of era 2's outage rules: shared nonces, deferred actions, retries and netting.
+//! Golden digests of the outage rules: shared nonces, deferred actions, retries and netting.
 //!
-//! Later eras replace these rules, and must not change them for era 2. The expected digests come
-//! from the released rules. Only a change to the generator may replace them, in a commit that
+//! A later era must not change these rules for an earlier one. The expected digests come from
+//! the released rules. Only a change to the generator may replace them, in a commit that
 //! changes no rule.
 
 use std::collections::HashMap;
@@ -32,7 +32,7 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    fn new(era: Era, seed: u64) -> Self {
         let parameters = Parameters {
             availability_window: 13,
             max_availability_delay: 13,
@@ -40,7 +40,7 @@ impl History {
             epoch_length: 20,
             ..Parameters::default()
         };
-        let mut network = TestNetwork::from_era(Era::Two, parameters, 4, 1);
+        let mut network = TestNetwork::from_era(era, parameters, 4, 1);
         network.fund_genesis();
         let mut random = Random::seed_from_u64(seed);
         Self {
@@ -150,14 +150,22 @@ impl History {
     }
 }
 
-#[test]
-fn outages_of_era_2_keep_their_digests() {
+fn check_histories(era: Era, expected: &str) {
     let hash_history = |seed| {
-        let mut history = History::new(seed);
+        let mut history = History::new(era, seed);
         (0..OUTAGE_COUNT).for_each(|_| history.run_outage());
         format!("{}\n", history.digest)
     };
     let actual: String = (0..SEED_COUNT).map(hash_history).collect();
-    let expected = include_str!("frozen_outages.hex");
-    assert!(actual == expected, "era 2 has changed; the digests are now:\n{actual}");
+    assert!(actual == expected, "{era} has changed; the digests are now:\n{actual}");
+}
+
+#[test]
+fn outages_of_era_2_keep_their_digests() {
+    check_histories(Era::Two, include_str!("era_2_outage_digests.hex"));
+}
+
+#[test]
+fn outages_of_era_3_keep_their_digests() {
+    check_histories(Era::Three, include_str!("era_3_outage_digests.hex"));
 }

@@ -19,6 +19,12 @@ pub const ERA_2_PROGRAM_ROOT: Digest = Digest([
     0x63, 0x5f, 0x2f, 0xe2, 0xb4, 0x34, 0x32, 0x67, 0x3a, 0x1a, 0x6a, 0xae, 0xb0, 0xcb, 0xf4, 0xc0,
 ]);
 
+/// The root of era 3's guest image.
+pub const ERA_3_PROGRAM_ROOT: Digest = Digest([
+    0xfa, 0x0d, 0x7d, 0x70, 0x08, 0xba, 0xd9, 0x50, 0x56, 0xe6, 0x93, 0xba, 0x4d, 0xbe, 0x36, 0x45,
+    0x38, 0x45, 0x5b, 0x18, 0x33, 0x07, 0x90, 0x49, 0x8f, 0xfc, 0xc1, 0x73, 0xd3, 0x0a, 0x86, 0x71,
+]);
+
 /// The number of a version of the rules. A network goes through the eras in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Era {
@@ -62,7 +68,7 @@ pub struct Fees {
 
 impl Era {
     pub const ALL: [Self; 3] = [Self::One, Self::Two, Self::Three];
-    /// The era of a new network, and the only one whose guest image is built from the sources.
+    /// The era of a new network.
     pub const NEWEST: Self = Self::ALL[Self::ALL.len() - 1];
 
     /// Returns the era that `era_parameters` select. Only era 1 has none.
@@ -88,12 +94,13 @@ impl Era {
         Self::from_number(self.get_number() - 1)
     }
 
-    /// Returns `None` for the newest era, because a guest image cannot contain its own root.
-    pub fn get_frozen_root(self) -> Option<Digest> {
+    /// Returns the root of the era's guest image. An era whose image is still built from the
+    /// sources needs a placeholder here, because an image cannot contain its own root.
+    pub fn get_frozen_root(self) -> Digest {
         match self {
-            Self::One => Some(ERA_1_PROGRAM_ROOT),
-            Self::Two => Some(ERA_2_PROGRAM_ROOT),
-            Self::Three => None,
+            Self::One => ERA_1_PROGRAM_ROOT,
+            Self::Two => ERA_2_PROGRAM_ROOT,
+            Self::Three => ERA_3_PROGRAM_ROOT,
         }
     }
 }
@@ -119,7 +126,7 @@ impl EraParameters {
     /// Returns the era after era 1 whose frozen root is `program_root`, or else the newest one. A
     /// node separately refuses a `program_root` for which it has no image.
     pub fn get_era(&self) -> Era {
-        let has_root = |era: &Era| era.get_frozen_root() == Some(self.program_root);
+        let has_root = |era: &Era| era.get_frozen_root() == self.program_root;
         Era::ALL.into_iter().skip(1).find(has_root).unwrap_or(Era::NEWEST)
     }
 }

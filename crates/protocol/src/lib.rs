@@ -47,7 +47,9 @@ pub use certificate::{
 };
 pub use digest::{Digest, Domain, NetworkId};
 pub use encoding::{DecodeError, FormatVersion, decode, encode, trailing_option};
-pub use era::{ERA_1_PROGRAM_ROOT, ERA_2_PROGRAM_ROOT, Era, EraParameters, Fees};
+pub use era::{
+    ERA_1_PROGRAM_ROOT, ERA_2_PROGRAM_ROOT, ERA_3_PROGRAM_ROOT, Era, EraParameters, Fees,
+};
 pub use genesis::{Allocation, Genesis, GenesisError, MAX_COSIGNING_WATCHERS};
 pub use height::{BaseHeight, SideHeight};
 pub use keys::{Address, AddressError, MusigKey, SecretKey, Signature};

@@ -6,13 +6,11 @@ use tovana_ledger::Rules;
 use tovana_protocol::{Digest, Era, EraParameters, Genesis};
 use tovana_vm::Program;
 
-/// Frozen, because the channels of released networks name its root.
+// Each image is frozen, because the channels of released networks name its root.
 static ERA_1_PROGRAM: LazyLock<Program> =
     LazyLock::new(|| load_image(include_bytes!("../images/era-1.elf")));
-/// Frozen for the same reason.
 static ERA_2_PROGRAM: LazyLock<Program> =
     LazyLock::new(|| load_image(include_bytes!("../images/era-2.elf")));
-/// `guest/build.sh` builds it from the sources.
 static ERA_3_PROGRAM: LazyLock<Program> =
     LazyLock::new(|| load_image(include_bytes!("../images/era-3.elf")));
 

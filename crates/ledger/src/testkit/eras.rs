@@ -2,12 +2,11 @@
 
 use core::fmt::Debug;
 
-use tovana_protocol::{Digest, Era, EraParameters};
+use tovana_protocol::{Era, EraParameters};
 
-/// Returns the defaults of `era`. The newest era gets a placeholder for its `program_root`, which
-/// selects its rules but no guest image.
+/// Returns the defaults of `era`.
 pub fn build_test_era_parameters(era: Era) -> Option<EraParameters> {
-    (era > Era::One).then(|| EraParameters::new(era.get_frozen_root().unwrap_or(Digest::ZERO)))
+    (era > Era::One).then(|| EraParameters::new(era.get_frozen_root()))
 }
 
 /// Runs a history in every era. Returns the result of era 1, and the result that all later eras

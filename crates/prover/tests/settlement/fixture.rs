@@ -154,7 +154,7 @@ impl Fixture {
         assert_eq!(
             output,
             Some(wrap_state(&after.compute_digest(), &UNUSED_KEY).compress()),
-            "the guest diverges after {:?}; if the rules changed, run guest/build.sh",
+            "the guest diverges after {:?}; a change of rules needs a new era",
             before.settlement.cursor,
         );
         instruction_count

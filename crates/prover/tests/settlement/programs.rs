@@ -1,7 +1,9 @@
 //! The selection of a guest image by `program_root`.
 
 use tovana_ledger::testkit::TestNetwork;
-use tovana_protocol::{Digest, ERA_2_PROGRAM_ROOT, Era, EraParameters, Fees, Genesis, Parameters};
+use tovana_protocol::{
+    Digest, ERA_2_PROGRAM_ROOT, ERA_3_PROGRAM_ROOT, Era, EraParameters, Fees, Genesis, Parameters,
+};
 use tovana_prover::{
     build_era_parameters, build_next_era_parameters, find_network_program, get_era_program,
 };
@@ -29,12 +31,19 @@ fn era_2_image_has_the_released_root() {
 }
 
 #[test]
+fn era_3_image_has_the_released_root() {
+    let expected = "fa0d7d7008bad95056e693ba4dbe364538455b18330790498ffcc173d30a8671";
+    assert_eq!(get_era_program(Era::Three).get_root().to_string(), expected);
+    assert_eq!(find_root(Some(ERA_3_PROGRAM_ROOT)), Ok(expected.parse().unwrap()));
+}
+
+#[test]
 fn each_era_has_a_root_of_its_own_that_selects_its_rules_and_its_image() {
     for era in Era::ALL {
         let (era_parameters, root) = (build_era_parameters(era), get_era_program(era).get_root());
         assert_eq!(Era::from_parameters(era_parameters.as_ref()), era);
         assert_eq!(find_root(era_parameters.map(|it| it.program_root)), Ok(root));
-        assert_eq!(era.get_frozen_root(), (era < Era::NEWEST).then_some(root));
+        assert_eq!(era.get_frozen_root(), root);
     }
 }
 

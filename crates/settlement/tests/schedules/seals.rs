@@ -10,7 +10,7 @@ use crate::watchers::COSIGNING_WATCHER;
 use crate::world::World;
 
 /// Sometimes broadcasts a seal of about the height that the next deadline needs. It draws no random
-/// number before era 3, so the histories of the frozen eras stay the same.
+/// number before era 3, so the histories of eras 1 and 2 stay the same.
 pub fn broadcast_seal(world: &mut World) {
     let records = &world.get_settlement().records;
     let Some(height) = schedule::find_unsealed_height(records, world.get_parameters()) else {

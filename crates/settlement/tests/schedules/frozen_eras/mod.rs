@@ -11,9 +11,9 @@ use tovana_simulation::{Coverage, Random};
 
 use crate::conservation::{create_search_world, run_search};
 use crate::quorum::Operators;
-use crate::run_schedule;
 use crate::source::trace_height;
 use crate::world::World;
+use crate::{create_world, run_schedule};
 
 const SEED_COUNT: u64 = 8;
 
@@ -46,10 +46,9 @@ fn era_1_histories_keep_their_digests() {
     });
 }
 
-#[test]
-fn era_2_histories_with_outages_keep_their_digests() {
-    let worlds = check_histories(include_str!("era_2_digests.hex"), |random| {
-        run_search(create_search_world(Era::Two, random), &Coverage::default())
+fn check_outages(era: Era, expected: &str) {
+    let worlds = check_histories(expected, |random| {
+        run_search(create_search_world(era, random), &Coverage::default())
     });
     let has_resumed = |world: &&World| {
         schedule::get_progress(&world.get_settlement().records).resumed_at.is_some()
@@ -57,10 +56,9 @@ fn era_2_histories_with_outages_keep_their_digests() {
     assert!(worlds.iter().filter(has_resumed).count() >= 4, "too few outages have ended");
 }
 
-#[test]
-fn era_2_histories_with_takeovers_keep_their_digests() {
-    let worlds = check_histories(include_str!("era_2_takeover_digests.hex"), |random| {
-        let mut world = create_search_world(Era::Two, random);
+fn check_takeovers(era: Era, expected: &str) {
+    let worlds = check_histories(expected, |random| {
+        let mut world = create_search_world(era, random);
         world.has_takeovers = true;
         run_search(world, &Coverage::default())
     });
@@ -73,26 +71,74 @@ fn era_2_histories_with_takeovers_keep_their_digests() {
     assert!(count >= 4, "a committee has resumed after its takeover in only {count} histories");
 }
 
-#[test]
-fn era_2_histories_with_early_settlement_keep_their_digests() {
-    check_histories(include_str!("era_2_early_settlement_digests.hex"), |random| {
-        let mut world = World::with_window(Era::Two, Parameters::default(), 40, random);
+fn check_early_settlement(era: Era, expected: &str) {
+    check_histories(expected, |random| {
+        let mut world = World::with_window(era, Parameters::default(), 40, random);
         let operators = Operators::new(&mut world);
         run_schedule(world, operators, &Coverage::default())
     });
 }
 
-#[test]
-fn histories_with_commits_to_era_2_keep_their_digests() {
-    let worlds = check_histories(include_str!("era_2_commit_digests.hex"), |random| {
-        let mut world = World::new(Era::One, Parameters::default(), random);
+/// The histories start in the era before `era`.
+fn check_commits(era: Era, expected: &str) {
+    let worlds = check_histories(expected, |random| {
+        let mut world = World::new(era.get_previous().unwrap(), Parameters::default(), random);
         let operators = Operators::new(&mut world);
-        world.commit_target = Some(Era::Two);
+        world.commit_target = Some(era);
         run_schedule(world, operators, &Coverage::default())
     });
     let has_renewed = |world: &World| {
         let start = schedule::get_era_start(&world.get_settlement().records);
         start.is_some_and(|start| start.program_height < start.height)
     };
-    assert!(worlds.iter().any(has_renewed), "no history has renewed era 2");
+    assert!(worlds.iter().any(has_renewed), "no history has renewed {era}");
+}
+
+#[test]
+fn era_2_histories_with_outages_keep_their_digests() {
+    check_outages(Era::Two, include_str!("era_2_digests.hex"));
+}
+
+#[test]
+fn era_2_histories_with_takeovers_keep_their_digests() {
+    check_takeovers(Era::Two, include_str!("era_2_takeover_digests.hex"));
+}
+
+#[test]
+fn era_2_histories_with_early_settlement_keep_their_digests() {
+    check_early_settlement(Era::Two, include_str!("era_2_early_settlement_digests.hex"));
+}
+
+#[test]
+fn histories_with_commits_to_era_2_keep_their_digests() {
+    check_commits(Era::Two, include_str!("era_2_commit_digests.hex"));
+}
+
+#[test]
+fn era_3_histories_with_outages_keep_their_digests() {
+    check_outages(Era::Three, include_str!("era_3_digests.hex"));
+}
+
+#[test]
+fn era_3_histories_with_takeovers_keep_their_digests() {
+    check_takeovers(Era::Three, include_str!("era_3_takeover_digests.hex"));
+}
+
+#[test]
+fn era_3_histories_with_early_settlement_keep_their_digests() {
+    check_early_settlement(Era::Three, include_str!("era_3_early_settlement_digests.hex"));
+}
+
+#[test]
+fn histories_with_commits_to_era_3_keep_their_digests() {
+    check_commits(Era::Three, include_str!("era_3_commit_digests.hex"));
+}
+
+/// These have seals, prefixes, and checkpoints that take several heights to execute.
+#[test]
+fn era_3_histories_with_faulty_quorums_keep_their_digests() {
+    check_histories(include_str!("era_3_faulty_quorum_digests.hex"), |random| {
+        let (world, operators) = create_world(Era::Three, random);
+        run_schedule(world, operators, &Coverage::default())
+    });
 }
