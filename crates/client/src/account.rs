@@ -72,16 +72,6 @@ impl Client {
         poll.run_with_fallback(self, ask, is_equal, |_| true).await
     }
 
-    /// Reads the record of `sender`'s payments under `key`. A stale answer is safe, because the
-    /// ledger refuses a payment that does not continue the current record.
-    pub async fn read_payment_record(
-        &self,
-        sender: Address,
-        key: IdempotencyKey,
-    ) -> Result<Option<PaymentRecord>, ClientError> {
-        Ok(self.read_key_record(sender, key).await?.0)
-    }
-
     /// Whether one node says that `sender` has never used `key`. It costs far less than a proof, and
     /// suits a caller that then submits a payment, which the ledger refuses if the answer is false.
     pub async fn is_key_reported_unused(&self, sender: Address, key: IdempotencyKey) -> bool {
@@ -92,7 +82,8 @@ impl Client {
         matches!(Poll::for_proof(self).run(self, ask, |_, _| true).await, Ok(None))
     }
 
-    /// Like [`Self::read_payment_record`], and also returns whether the answer has a proof.
+    /// Reads the record of `sender`'s payments under `key`, and whether the answer has a proof. A stale
+    /// answer is safe, because the ledger refuses a payment that does not continue the current record.
     pub async fn read_key_record(
         &self,
         sender: Address,
