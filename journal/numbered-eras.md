@@ -75,19 +75,35 @@ so any difference between the two lets a faulty claimant take the bond. One tag 
 An era is selected by `program_root`, so no format has an era number. Each frozen root selects its era, and any other root selects the newest one,
 because an image cannot contain its own root.
 
-1. Freeze the newest era. Pin its root in `Era::get_frozen_root` and in `programs.rs`, record its [golden digests](#frozen-eras), and point `guest/build.sh` at a new image.
-2. Add the variant to `Era`, its image to `tovana_prover`, and its flag to `EraFlags`. The compiler lists what is missing.
+1. Add the variant to `Era`, with a placeholder in `Era::get_frozen_root`, and its flag to `EraFlags`. The compiler lists what is missing.
+2. Copy the image that `guest/build.sh` builds to `tovana_prover`, and again after each change of the rules.
 3. Put each new rule behind `get_era() >= Era::N` in `tovana_ledger::Rules`. Derive new windows there, since stored `Parameters` and `EraParameters` keep their fields.
    A rule that could act within `availability_window` of the commit tests `schedule::get_active_era` instead, as every new tag does.
 4. Add its module to `crates/ledger/tests/rules/main.rs`, which runs the `eras` tests in it, and add a fuzz target.
+5. Before its release, freeze the era. Pin its root in `Era::get_frozen_root` and in `programs.rs`, and record its [golden digests](#frozen-eras).
 
 ### Frozen eras
 
-The images of eras 1 and 2 are never rebuilt, but nodes execute those eras with today's sources. Four kinds of test keep the two equal.
+The three images are never rebuilt, but nodes execute those eras with today's sources. Four kinds of test keep the two equal.
 
 | Test | Fails if |
 |---|---|
 | `programs::` in `tovana-prover` | The root of a frozen image changes. |
 | `agreement::` and `worst_case::` in `tovana-prover` | A native step differs from the image of its era, or of any later one. For `W` blocks after the commit of era 3, the image of era 2 must agree too. |
-| `frozen_eras::` in `tovana-settlement` | A state or an event changes in one of 40 seeded histories, which have outages, takeovers, early settlement and commits. |
-| `frozen_outages` in `tovana-ledger` | The same, in 48 histories of era 2 whose outages overdraw accounts. |
+| `frozen_eras::` in `tovana-settlement` | A state or an event changes in one of 80 seeded histories, which have outages, takeovers, early settlement and commits. |
+| `frozen_outages` in `tovana-ledger` | The same, in 48 histories each of eras 2 and 3, whose outages overdraw accounts. |
+
+## Freezing era 3
+
+Until its rules were final, CI required the sources to reproduce the image of era 3 byte for byte. Keeping that check would catch every change of a rule. It would also forbid every refactoring of four crates, and every update of the compiler or
+of a dependency, until a fourth era. So era 3 is pinned like the others, and CI only shows that the guest still compiles. The digests were recorded with the rules of `a92db785`, whose sources reproduce the image.
+
+We planted nine changes in the rules that only era 3 has.
+
+| First test that failed | Changes |
+|---|---|
+| The golden digests | 5: the age of a seal, the sealed height's bound, the cost and the quota of a failed operation, the deadline of a logged withdrawal |
+| The ledger's `era_3::` tests | 2: an operator's right to seal, the height at which the rules start |
+| None of these | 2: both constants of the log's discounted cost |
+
+The histories have short segments, whose cost the discount does not lower. That function now has golden values of its own.

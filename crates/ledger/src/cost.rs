@@ -85,3 +85,16 @@ fn compute_parsing_cost(transaction: &Transaction) -> u64 {
     let outputs = transaction.outputs.iter().map(|output| 9 + output.script.len());
     inputs.chain(outputs).sum::<usize>() as u64 / PARSED_BYTES_PER_UNIT
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The golden histories do not pin this cost, because their segments are too short for it.
+    #[test]
+    fn discounted_log_cost_of_era_3_is_frozen() {
+        let costs = [(1_000, 1), (1_000_004, 1), (1_000_000, 100), (u64::MAX, u64::MAX)]
+            .map(|(weight, segment_count)| compute_discounted_log_cost(weight, segment_count));
+        assert_eq!(costs, [1_000, 400_850, 485_000, u64::MAX]);
+    }
+}
