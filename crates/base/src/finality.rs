@@ -1,4 +1,7 @@
 //! The node's key, and the finality signature that stands in for proof of work.
+//!
+//! The BIP 340 message is the tagged hash `tovana/base-finality/v1` of the height, the block hash
+//! and the transaction count, which includes the coinbase. Both numbers are little-endian `u32`s.
 
 use bitcoin::hashes::{Hash, HashEngine, sha256};
 use bitcoin::key::TweakedPublicKey;

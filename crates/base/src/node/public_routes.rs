@@ -1,4 +1,18 @@
 //! The public port: Esplora, and under `/tovana` what Esplora has no route for.
+//!
+//! | Route under `/tovana` | Response |
+//! |---|---|
+//! | `GET /stream/{height}` | Blocks and finality signatures, from `height` on |
+//! | `GET /finality/{height}` | The hash, transaction count and signature of a final block |
+//! | `GET /fee-market` | The rates of the next 900 slots, and the median fee of the last block |
+//! | `GET /block-fees/{hash}` | The fee of each transaction, for the last 64 blocks mined |
+//! | `GET /coins/{script_hash}` | A script's balance, and at most 4,002 of its coins |
+//! | `GET /mempool/{key}` | The unconfirmed txids that have `key` in an output script |
+//! | `POST /package` | 422 with `{txid, reason}` if the serialized transactions are refused |
+//! | `POST /unknown` | Those of a JSON list of txids that are neither confirmed nor in the mempool |
+//!
+//! Esplora's fee rates are per virtual byte, so they are the slot rate divided by 111, the size of
+//! the smallest keyed transaction.
 
 use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, Path, State};

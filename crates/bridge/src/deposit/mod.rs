@@ -6,6 +6,10 @@
 //!
 //! The vault key changes whenever a signer drops out. So the wallet does not send a transaction,
 //! but the terms from which every party builds the same one, and a retry does not involve it.
+//!
+//! The transaction has version 2, locktime 0 and final sequences. Its tag commits to the network,
+//! the first vault index, the recipient, the purpose and the signer set. So each attempt has its own
+//! txid, and an aborted one leaves signatures only for a transaction that never exists.
 
 mod permit;
 mod request;

@@ -1,4 +1,6 @@
 //! A wallet's request, with the proof of ownership that lets a node budget requests by coin.
+//!
+//! Each proof signs `SHA-256(0x28 || network_id || Borsh(terms))`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
