@@ -34,4 +34,4 @@ pub use program::{
 pub use prover::Prover;
 pub use results::HeightResult;
 pub use state::{Position, State};
-pub use thread_pool::run_on_own_threads;
+pub use thread_pool::{count_pool_threads, run_on_own_threads};

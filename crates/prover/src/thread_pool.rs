@@ -12,13 +12,16 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 const MAX_THREAD_COUNT: usize = 8;
 
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     ThreadPoolBuilder::new()
-        .num_threads(core_count.min(MAX_THREAD_COUNT))
+        .num_threads(count_pool_threads())
         .thread_name(|_| "settlement".to_owned())
         .build()
         .expect("cannot start the threads of settlement")
 });
+
+pub fn count_pool_threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT)
+}
 
 thread_local! {
     /// Set on the threads of [`run_on_own_threads`].

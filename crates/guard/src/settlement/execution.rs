@@ -1,19 +1,25 @@
 //! Runs settlement behind the finalized base chain.
 
+use std::time::{Duration, Instant};
+
 use tovana_ledger::schedule::{self, CheckpointRecord};
 use tovana_protocol::base::{PostedSegments, PrefixSegments, Tag};
-use tovana_prover::{HistoryError, State};
+use tovana_prover::{HistoryError, State, count_pool_threads, run_on_own_threads};
 
 use super::VerifiedSegments;
 use crate::Guard;
 use crate::health::Duty;
 use tovana_transport::run_blocking;
 
+/// With this many final blocks to execute, settlement starts threads of its own.
+const MIN_BACKLOG_BLOCKS: u32 = 64;
+const BACKLOG_RUN_DURATION: Duration = Duration::from_secs(1);
+
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     loop {
         let height = guard.settlement.history.get_head().get_height().next();
         guard.base.wait_for_finalized_block(height).await?;
-        match run_blocking(&guard, settle_next_height).await {
+        match run_blocking(&guard, settle_heights).await {
             // The miss has started a download, which reports its own failure.
             Err(error)
                 if matches!(error.downcast_ref(), Some(HistoryError::MissingSegment { .. })) => {}
@@ -23,6 +29,25 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
             }
         }
     }
+}
+
+/// A height on the shared pool passes between threads eight times, which takes longer than most
+/// heights do. So a backlog stays on one thread.
+fn settle_heights(guard: &Guard) -> anyhow::Result<()> {
+    let count_backlog = || {
+        let height = guard.settlement.history.get_head().get_height();
+        guard.base.get_finalized_height().count_blocks_since(height)
+    };
+    if count_backlog() < MIN_BACKLOG_BLOCKS {
+        return settle_next_height(guard);
+    }
+    let start_time = Instant::now();
+    run_on_own_threads(count_pool_threads(), || {
+        while count_backlog() > 0 && start_time.elapsed() < BACKLOG_RUN_DURATION {
+            settle_next_height(guard)?;
+        }
+        Ok(())
+    })
 }
 
 fn settle_next_height(guard: &Guard) -> anyhow::Result<()> {

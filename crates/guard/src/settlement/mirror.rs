@@ -2,6 +2,7 @@
 //! height. After the loss of the data directory, settlement then resumes from the newest of them,
 //! and a game about any earlier height needs no replay from genesis.
 
+use std::collections::BTreeSet;
 use std::io::Read as _;
 use std::path::Path;
 
@@ -80,6 +81,7 @@ pub(super) fn open_with_mirrored_snapshots(
     let log_failure = |error| tracing::warn!("cannot restore a mirrored snapshot: {error:#}");
     let keys = store.list_keys(SNAPSHOTS).map_err(|it| log_failure(it.into())).unwrap_or_default();
     let names = files.list_directory(SNAPSHOT_DIRECTORY.as_ref()).unwrap_or_default();
+    let names = BTreeSet::from_iter(names);
     for key in keys.iter().filter(|key| !names.contains(&key.file_name)) {
         restore_file(store, files, key).unwrap_or_else(log_failure);
     }
