@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 
 use rayon::prelude::*;
-use tovana_ledger::{list_cold_read_keys, list_transfer_keys};
-use tovana_protocol::base::{FinalizedBlock, Transaction, TransactionPosition, Txid};
+use tovana_ledger::{Queries as _, list_cold_read_keys, list_transfer_keys};
+use tovana_protocol::base::{FinalizedBlock, Tag, Transaction, TransactionPosition, Txid};
 use tovana_protocol::{
     BaseHeight, Digest, MAX_SEGMENT_OPERATIONS, NetworkId, Operation, Segment, merkle,
 };
 use tovana_settlement::{BlockRecord, LogId, SegmentOutline, Source};
-use tovana_state::Key;
+use tovana_state::{Key, Tree};
 
 use crate::{HeightResult, HistoryError, State};
 
@@ -60,8 +60,9 @@ pub(crate) struct ArchiveSource<'a> {
     pub remaining_step_count: u64,
     /// The accounts of the segments that were read last, for the caller to take.
     pub upcoming_keys: Vec<Key>,
-    /// The same for the cold records that they may read.
-    pub upcoming_cold_keys: Vec<Key>,
+    /// Any version of the ledger. It only starts the reads of the cold records that operations need.
+    ledger: Tree,
+    last_position: Option<TransactionPosition>,
 }
 
 struct LoadedSegment {
@@ -72,15 +73,15 @@ struct LoadedSegment {
 }
 
 impl<'a> ArchiveSource<'a> {
-    pub fn new(archive: &'a dyn Archive, network_id: NetworkId) -> Self {
-        let (segments, upcoming_keys, upcoming_cold_keys) = Default::default();
+    pub fn new(archive: &'a dyn Archive, ledger: &Tree) -> Self {
         Self {
             archive,
-            network_id,
-            segments,
+            network_id: ledger.get_config().network_id,
+            segments: VecDeque::new(),
             remaining_step_count: 0,
-            upcoming_keys,
-            upcoming_cold_keys,
+            upcoming_keys: Vec::new(),
+            ledger: ledger.clone(),
+            last_position: None,
         }
     }
 
@@ -95,13 +96,9 @@ impl<'a> ArchiveSource<'a> {
             // The error of a later segment shows again if a step needs that segment.
             let first = results.next().transpose()?;
             self.upcoming_keys.clear();
-            self.upcoming_cold_keys.clear();
-            for (loaded, [keys, cold_keys]) in
-                first.into_iter().chain(results.map_while(Result::ok))
-            {
+            for (loaded, keys) in first.into_iter().chain(results.map_while(Result::ok)) {
                 self.segments.push_back(loaded);
                 self.upcoming_keys.extend(keys);
-                self.upcoming_cold_keys.extend(cold_keys);
             }
         }
         Ok(&self.segments[0])
@@ -111,7 +108,7 @@ impl<'a> ArchiveSource<'a> {
         &self,
         log: &LogId,
         index: u64,
-    ) -> Result<(LoadedSegment, [Vec<Key>; 2]), HistoryError> {
+    ) -> Result<(LoadedSegment, Vec<Key>), HistoryError> {
         let ArchivedSegment { segment, signature_verdicts } =
             self.archive.get_segment(log, index)?;
         let encoded = segment.get_operations().iter();
@@ -131,7 +128,8 @@ impl<'a> ArchiveSource<'a> {
             false => operations.par_iter().enumerate().map(verify).collect(),
         };
         let decoded = operations.iter().flatten();
-        let keys = [list_transfer_keys(decoded.clone()), list_cold_read_keys(decoded)];
+        self.ledger.prefetch_cold_records(&list_cold_read_keys(decoded.clone()));
+        let keys = list_transfer_keys(decoded);
         Ok((LoadedSegment { position: (*log, index), segment, is_signed }, keys))
     }
 }
@@ -144,7 +142,15 @@ impl Source for ArchiveSource<'_> {
         _: &BlockRecord,
         position: TransactionPosition,
     ) -> Result<Option<Transaction>, HistoryError> {
-        self.archive.get_transaction(position).map(Some)
+        let transaction = self.archive.get_transaction(position)?;
+        if self.last_position.replace(position) != Some(position)
+            && let Some(Tag::Operations(posted)) = Tag::from_transaction(&transaction)
+        {
+            let posted = posted.iter().take(MAX_SEGMENT_OPERATIONS);
+            let operations = Vec::from_iter(posted.filter_map(|it| Operation::decode(it).ok()));
+            self.ledger.prefetch_cold_records(&list_cold_read_keys(&operations));
+        }
+        Ok(Some(transaction))
     }
 
     fn read_outline(&mut self, log: &LogId, index: u64) -> Result<SegmentOutline, HistoryError> {

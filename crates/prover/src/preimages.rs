@@ -6,7 +6,6 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use tovana_ledger::Queries;
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{Digest, Domain, Segment, encode, merkle};
 use tovana_settlement::{BlockRecord, LogId, SegmentOutline, Settlement, Source};
@@ -52,7 +51,7 @@ fn record_step(
             Err(error) => return Err(error),
         }
     } else {
-        let inner = ArchiveSource::new(archive, ledger.get_config().network_id);
+        let inner = ArchiveSource::new(archive, ledger);
         recorded
             .run_steps(&mut RecordingSource { archive, inner, preimages: &mut preimages }, 1)?;
     }

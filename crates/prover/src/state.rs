@@ -2,7 +2,6 @@
 
 use std::io::{self, Read, Write};
 
-use tovana_ledger::Queries;
 use tovana_protocol::{BaseHeight, Digest, FormatVersion, Genesis};
 use tovana_settlement::{Cursor, Settlement, StateHeader};
 use tovana_state::{Overlay, SnapshotForm, Tree, catch_cold_error};
@@ -103,7 +102,7 @@ impl State {
 
     fn run_steps(self, archive: &dyn Archive, target: Position) -> Result<Self, HistoryError> {
         let Self { settlement: Settlement { ledger, records, cursor }, mut step_count } = self;
-        let mut source = ArchiveSource::new(archive, ledger.get_config().network_id);
+        let mut source = ArchiveSource::new(archive, &ledger);
         let mut settlement =
             Settlement { ledger: Overlay::new(ledger), records: Overlay::new(records), cursor };
         while Position::new(&settlement.cursor, step_count) < target {
@@ -118,10 +117,8 @@ impl State {
             let slice_step_count = source.remaining_step_count.min(STEPS_PER_SLICE);
             step_count += settlement.run_steps(&mut source, slice_step_count)?;
             settlement.ledger.load_values(std::mem::take(&mut source.upcoming_keys));
-            settlement
-                .ledger
-                .prefetch_cold_records(&std::mem::take(&mut source.upcoming_cold_keys));
         }
+        drop(source);
         let Settlement { ledger, records, cursor } = settlement;
         let (ledger, records) = (ledger.into_tree(), records.into_tree());
         let state = Self { settlement: Settlement { ledger, records, cursor }, step_count };

@@ -8,16 +8,18 @@ use std::time::Instant;
 use rayon::prelude::*;
 use tovana_ledger::cost::{MAX_HEIGHT_COST, compute_discounted_log_cost};
 use tovana_ledger::testkit::{Actor, TestNetwork};
-use tovana_ledger::{PaymentRecord, get_payment_record_key, is_cold_record, schedule};
+use tovana_ledger::{
+    PaymentRecord, Queries as _, get_payment_record_key, is_cold_record, schedule,
+};
 use tovana_protocol::{
-    BaseHeight, Digest, Domain, Era, MAX_SEGMENT_OPERATIONS, Operation, Segment, SignedAction,
-    encode,
+    Action, BaseHeight, Digest, Domain, Era, MAX_SEGMENT_OPERATIONS, NetworkId, Operation, Segment,
+    SignedAction, encode,
 };
 use tovana_prover::Position;
 use tovana_state::{ColdPolicy, ColdStore, Overlay, Store, Tree};
 
 use crate::fixture::Fixture;
-use crate::height_cost::{build_keyed_payment, build_withdrawal, log_actions, read_cpu_seconds};
+use crate::height_cost::{build_keyed_payment, build_withdrawal, read_cpu_seconds};
 use crate::stories::start_network;
 
 const ACCOUNT_COUNT: u64 = 2_000_000;
@@ -73,13 +75,29 @@ fn clear_page_cache(directory: &Path) {
     }
 }
 
-/// Each payment fails, because its key has a cold record.
-fn log_repeated_keys(network: &mut TestNetwork, count: u64) {
-    let (key, network_id) = (Actor::User(1).derive_key(), network.config.network_id);
-    let actions =
-        Vec::from_iter((0..count).map(|it| build_keyed_payment(network, FIRST_KEY_INDEX + it)));
-    let sign = |action| encode(&Operation::from(SignedAction::sign(&network_id, &key, 0, action)));
-    let operations: Vec<_> = actions.into_par_iter().map(sign).collect();
+fn sign_actions(actions: Vec<(u64, Action)>, network_id: NetworkId) -> Vec<Vec<u8>> {
+    let key = Actor::User(1).derive_key();
+    let sign = |(nonce, action)| SignedAction::sign(&network_id, &key, nonce, action);
+    actions.into_par_iter().map(|it| encode(&Operation::from(sign(it)))).collect()
+}
+
+fn build_actions(
+    network: &mut TestNetwork,
+    count: u64,
+    build_action: fn(&mut TestNetwork, u64) -> Action,
+) -> Vec<Vec<u8>> {
+    let actions = Vec::from_iter((0..count).map(|nonce| (nonce, build_action(network, nonce))));
+    sign_actions(actions, network.config.network_id)
+}
+
+/// Each payment fails in the aged state, because its key has a cold record.
+fn build_repeated_keys(network: &mut TestNetwork, count: u64) -> Vec<Vec<u8>> {
+    let actions = (0..count).map(|it| (0, build_keyed_payment(network, FIRST_KEY_INDEX + it)));
+    sign_actions(actions.collect(), network.config.network_id)
+}
+
+/// The network's own ledger does not execute them, which would take minutes.
+fn log_operations(network: &mut TestNetwork, operations: &[Vec<u8>]) {
     for segment in operations.chunks(MAX_SEGMENT_OPERATIONS) {
         network.quorum.append_segment(Segment::Operations(segment.into()));
     }
@@ -99,15 +117,15 @@ fn print_the_duration_of_the_worst_heights_with_cold_records() {
     aged.settlement.ledger = add_aged_entries(aged.settlement.ledger, &store);
     println!("{} files", std::fs::read_dir(&directory).unwrap().count());
 
-    type AddInput = fn(&mut TestNetwork);
-    let inputs: [(&str, AddInput); 3] = [
-        ("keyed payments", |it| log_actions(it, 700_000, build_keyed_payment)),
-        ("withdrawals", |it| log_actions(it, 480_000, build_withdrawal)),
-        ("repeated keys", |it| log_repeated_keys(it, 700_000)),
+    // With the sender's nonce in the aged state afterwards.
+    let inputs = [
+        ("keyed payments", build_actions(&mut network, 700_000, build_keyed_payment), 700_000),
+        ("withdrawals", build_actions(&mut network, 480_000, build_withdrawal), 480_000),
+        ("repeated keys", build_repeated_keys(&mut network, 700_000), 0),
     ];
-    for (name, add_input) in inputs {
+    for (name, operations, expected_nonce) in inputs {
         let mut network = network.clone();
-        add_input(&mut network);
+        log_operations(&mut network, &operations);
         network.settle_log();
         let mut fixture = Fixture::new(&network);
         // A guard verifies the signatures when it downloads a checkpoint.
@@ -121,6 +139,8 @@ fn print_the_duration_of_the_worst_heights_with_cold_records() {
                 .unwrap();
             let (duration, cpu_seconds) =
                 (started.elapsed(), read_cpu_seconds() - start_cpu_seconds);
+            let nonce = after.settlement.ledger.get_account(&Actor::User(1).get_address()).nonce;
+            assert!(nonce == expected_nonce || state_name == "new", "the nonce is {nonce}");
             let [first, last] =
                 [before, &after].map(|it| schedule::get_settled_position(&it.settlement.records));
             let segment_count = last.log.get_leaf_count() - first.log.get_leaf_count();

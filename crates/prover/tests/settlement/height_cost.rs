@@ -44,7 +44,7 @@ fn build_failing_certificate(network: &mut TestNetwork) -> Operation {
 }
 
 /// Logs `count` actions that succeed. `build_action` takes a nonce.
-pub fn log_actions(
+fn log_actions(
     network: &mut TestNetwork,
     count: u64,
     mut build_action: impl FnMut(&mut TestNetwork, u64) -> Action,

@@ -148,6 +148,11 @@ impl Tree {
         });
     }
 
+    /// Starts to read the cold records among `keys`, so that the reads overlap.
+    pub fn prefetch_cold_records(&self, keys: &[Key]) {
+        keys.iter().for_each(|key| self.cold.prefetch_value(key));
+    }
+
     fn apply_write(&mut self, write: Write) {
         let (merge, writes) = (Merge { mode: Mode::LazyHashing, cold: &self.cold }, [write]);
         self.counts = self.counts + merge.apply_serially(&mut self.root, &writes, 0);

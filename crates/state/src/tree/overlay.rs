@@ -16,6 +16,9 @@ use crate::{Key, ReadStore, Store};
 
 /// At this many written keys the overlay merges by itself, which bounds it to about 15 MB.
 const MAX_WRITE_COUNT: usize = 100_000;
+/// With many cold records, the limit is one write for this many of them, so 5 bytes a record. A full
+/// merge then reads the files nearly in order, and opens each stub and each bucket only once.
+const COLD_RECORDS_PER_WRITE: usize = 32;
 /// The paths of this many keys fit in a core's cache together.
 const KEYS_PER_GROUP: usize = 128;
 /// With fewer keys, waking another thread costs more than it saves.
@@ -37,7 +40,7 @@ impl Overlay {
     /// Copies the values of `keys`, which are about to be written, into the write set. The cache
     /// misses then fall on all cores, and not on the thread that reads and writes them.
     pub fn load_values(&mut self, mut keys: Vec<Key>) {
-        if self.writes.len() + keys.len() >= MAX_WRITE_COUNT {
+        if self.writes.len() + keys.len() >= self.get_max_write_count() {
             self.merge_writes(Mode::LazyHashing);
         }
         keys.retain(|key| !self.writes.contains_key(key));
@@ -55,18 +58,14 @@ impl Overlay {
         self.writes.extend(groups.into_iter().flatten());
     }
 
-    /// Starts to read the cold records among `keys`, so that the reads overlap.
-    pub fn prefetch_cold_records(&self, keys: &[Key]) {
-        if !self.tree.cold.is_empty() {
-            let groups = keys.par_chunks(KEYS_PER_GROUP).with_min_len(MIN_GROUPS_PER_JOB);
-            groups.for_each(|keys| keys.iter().for_each(|key| self.tree.cold.prefetch_value(key)));
-        }
-    }
-
     /// Returns the tree with all writes, and hashes most of what they changed.
     pub fn into_tree(mut self) -> Tree {
         self.merge_writes(Mode::EagerHashing);
         self.tree
+    }
+
+    fn get_max_write_count(&self) -> usize {
+        MAX_WRITE_COUNT.max(self.tree.counts.cold as usize / COLD_RECORDS_PER_WRITE)
     }
 
     fn merge_writes(&mut self, mode: Mode) {
@@ -75,7 +74,7 @@ impl Overlay {
 
     fn record_write(&mut self, key: Key, value: Option<Value>) {
         self.writes.insert(key, value);
-        if self.writes.len() >= MAX_WRITE_COUNT {
+        if self.writes.len() >= self.get_max_write_count() {
             self.merge_writes(Mode::LazyHashing);
         }
     }

@@ -32,6 +32,9 @@ const REMOVAL_LENGTH: u16 = u16::MAX;
 pub(super) const MAX_COLD_VALUE_BYTES: usize = 4_096;
 const TRAILER_BYTES: i64 = 16;
 const BUFFER_BYTES: usize = 1 << 20;
+const MAX_PREFETCHED_GAP_BYTES: u64 = 16 << 10;
+/// Linux may ignore the part of a hint beyond the device's read-ahead, which is 128 KiB by default.
+const MAX_PREFETCH_BYTES: u64 = 124 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct Record<'a> {
@@ -206,13 +209,23 @@ impl Run {
         Ok(bytes)
     }
 
-    /// Asks the kernel to read `pages` in the background, so that many reads overlap.
-    pub fn prefetch_pages(&self, pages: Range<usize>) {
-        let offset = self.get_offset(pages.start);
-        #[cfg(target_os = "linux")]
-        if let Some(length) = core::num::NonZero::new(self.get_offset(pages.end) - offset) {
-            rustix::fs::fadvise(&self.file, offset, Some(length), rustix::fs::Advice::WillNeed)
-                .ok();
+    /// Asks the kernel to read the ascending `ranges` of pages in the background, so that many reads
+    /// overlap. Nearby ranges share one request, which costs far more than its bytes do.
+    pub fn prefetch_pages(&self, ranges: impl IntoIterator<Item = Range<usize>>) {
+        let to_bytes =
+            |pages: Range<usize>| self.get_offset(pages.start)..self.get_offset(pages.end);
+        let mut ranges = ranges.into_iter().map(to_bytes).peekable();
+        while let Some(Range { start, mut end }) = ranges.next() {
+            while let Some(next) = ranges.next_if(|next| {
+                next.start <= end + MAX_PREFETCHED_GAP_BYTES
+                    && next.end <= start + MAX_PREFETCH_BYTES
+            }) {
+                end = end.max(next.end);
+            }
+            #[cfg(target_os = "linux")]
+            if let length @ Some(_) = core::num::NonZero::new(end - start) {
+                rustix::fs::fadvise(&self.file, start, length, rustix::fs::Advice::WillNeed).ok();
+            }
         }
     }
 

@@ -171,15 +171,15 @@ impl ColdView {
         lineage.store.discard_lineage(lineage, &stub.prefix).raise()
     }
 
-    /// Starts to read the pages of the stubs at `prefixes`.
+    /// Starts to read the pages of the stubs at `prefixes`, which ascend.
     pub fn prefetch_stubs(&self, prefixes: impl Iterator<Item = Prefix>) {
         let Some(lineage) = self.get_records() else { return };
-        let mut prefixes = prefixes.peekable();
-        if prefixes.peek().is_some() {
-            let mut runs = lineage.list_visible_runs(self.generation);
-            runs.retain(|(run, _)| run.count_bytes() >= MIN_PREFETCHED_RUN_BYTES);
-            for prefix in prefixes {
-                runs.iter().for_each(|(run, _)| run.prefetch_pages(run.find_pages(&prefix)));
+        let prefixes = Vec::from_iter(prefixes);
+        if !prefixes.is_empty() {
+            for (run, _) in lineage.list_visible_runs(self.generation) {
+                if run.count_bytes() >= MIN_PREFETCHED_RUN_BYTES {
+                    run.prefetch_pages(prefixes.iter().map(|prefix| run.find_pages(prefix)));
+                }
             }
         }
     }
@@ -188,7 +188,7 @@ impl ColdView {
     pub fn prefetch_value(&self, key: &Key) {
         if let Some(lineage) = self.get_records() {
             lineage.find_in_runs(self.generation, &mut |run, _| {
-                run.prefetch_pages(run.find_page(key)?);
+                run.prefetch_pages(run.find_page(key));
                 None::<()>
             });
         }
