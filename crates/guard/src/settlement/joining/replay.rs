@@ -20,6 +20,8 @@ use crate::Guard;
 use crate::settlement::execution::store_posted_segments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Most requests for a state fail only because the peer is busy with an export of a few seconds.
+const EXPORT_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The signatures and hashes of one interval keep about this many cores busy.
 const CORES_PER_INTERVAL: usize = 4;
 /// Each holds a whole state in memory.
@@ -149,18 +151,22 @@ fn run_interval(
     range: Range<BaseHeight>,
     expected: HeightResult,
 ) -> anyhow::Result<Option<Interval>> {
-    let is_needed = || guard.settlement.history.get_verified_height() < range.end;
+    let history = &guard.settlement.history;
     let (mut replayer, mut interval) = (Replayer::default(), None::<Interval>);
-    while is_needed() {
+    while history.get_verified_height() < range.end {
         match &mut interval {
+            // A peer exports one state at a time, and the later intervals are waiting for theirs.
+            None if history.get_verified_height() >= range.start => {
+                interval = Some(Interval::new(history.load_verified_state()?));
+            }
             None => match guard.settlement.snapshots.fetch_state(range.start, expected) {
                 Ok(state) => interval = Some(Interval::new(state)),
                 Err(error) => {
                     tracing::debug!("{error:#}");
-                    std::thread::sleep(RETRY_DELAY);
+                    std::thread::sleep(EXPORT_RETRY_DELAY);
                 }
             },
-            Some(done) if done.get_state().get_height() == range.end => return Ok(interval),
+            Some(done) if done.get_state().get_height() >= range.end => return Ok(interval),
             Some(interval) => replayer.extend_interval(guard, interval)?,
         }
     }
