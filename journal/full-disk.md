@@ -33,6 +33,12 @@ space when a file shrinks, and `RLIMIT_FSIZE` has the same fault.
 - With 128 MiB, one of two runs exited too. A channel's acceptance is 2.5 MB in each copy, and the guard kept opening spare
   channels on its reserve. With 40 operators a renewal of all channels would take about 800 MB. Setups now wait for space.
 
+## Archiving early
+
+The reserve lasted two hours, while the guard held two days of settled checkpoint data and snapshots that it would archive anyway. So the window is now 0 while the guard uses its reserve.
+At 1,000 transfers a second that can free about 30 GB, after which only the base chain and the cold records grow. It needs an `[[archive]]` table: the default archive is on the same volume,
+where a move first takes space and then frees a seventh. A default reserve of a share of the volume was rejected again, because it would stop the replica of a node that upgrades with little free space.
+
 ## Limits
 
 A program that retries for ever takes one step every 10 s, and the guard may not win the race for it. Only a separate volume or a quota prevents that.

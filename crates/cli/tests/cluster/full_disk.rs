@@ -29,8 +29,9 @@ use tovana_protocol::{Amount, Vault};
 use crate::dispute_adversary::file_claims;
 use crate::dispute_steps::{BLOCK_INTERVAL, CHEATER, TIMEOUT, build_config, finalize_spend};
 use crate::replica_faults::{play_game, wait_for_challenge};
+use crate::stored_files::list_files;
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
-use crate::watcher_disk_loss::{configure_mirror, wait_for_watcher_status};
+use crate::watcher_disk_loss::{configure_mirror, settle_checkpoint, wait_for_watcher_status};
 
 const NAMESPACE_VARIABLE: &str = "TOVANA_TEST_HAS_MOUNT_NAMESPACE";
 const VOLUME_OPTIONS: &str = "size=512m";
@@ -241,4 +242,32 @@ async fn watcher_defeats_a_claim_on_a_full_volume_and_recovers() -> Result<()> {
 async fn watcher_defeats_a_claim_while_its_mirror_is_full_too() -> Result<()> {
     let name = "watcher_defeats_a_claim_while_its_mirror_is_full_too";
     run_with_private_mounts(name, guard_with_full_disk(true)).await
+}
+
+async fn archive_from_full_disk() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let config = build_config(&fixture);
+    let (directory, archive) = (config.get_node_directory(WATCHER), config.directory.join("bulk"));
+    let volume = Volume::mount(&directory)?;
+    fs::create_dir(&archive)?;
+    let devnet = Devnet::start(config).await?;
+    let options = fs::read_to_string(directory.join("node.toml"))?;
+    let options =
+        format!("archive_chunk_segments = 2\n{options}[[archive]]\ndirectory = {archive:?}\n");
+    fs::write(directory.join("node.toml"), options)?;
+    devnet.restart_nodes(&[WATCHER])?;
+    settle_checkpoint(&devnet).await?;
+    let status = wait_for_watcher_status(&devnet, "the watcher is ready", |it| it.is_ready).await?;
+    let pages = list_files(&directory.join("data/records/settlement-data"));
+    assert!(!pages.is_empty() && list_files(&archive).is_empty());
+
+    volume.write_filler(status.disk.available_bytes + status.disk.reserve_bytes / 16)?;
+    let has_moved = async || Ok(!pages.iter().any(|path| path.exists()));
+    wait_until("the pages within the window are archived", TIMEOUT, has_moved).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_volume_moves_recent_history_to_an_archive_elsewhere() -> Result<()> {
+    let name = "full_volume_moves_recent_history_to_an_archive_elsewhere";
+    run_with_private_mounts(name, archive_from_full_disk()).await
 }

@@ -9,6 +9,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tovana_archive::Scrubber;
 use tovana_ledger::schedule::get_settled_position;
+use tovana_protocol::BaseHeight;
 use tovana_settlement::LogId;
 use tovana_transport::run_blocking;
 
@@ -48,6 +49,14 @@ pub(super) async fn run(guard: &Guard, downloader: &Downloader) -> anyhow::Resul
     }
 }
 
+/// Returns the height for which history is due, once settlement is at `height`. On a full disk, all of
+/// it moves at once if the archive is elsewhere, so that the guard does not use up its reserve.
+fn get_archiving_height(guard: &Guard, height: BaseHeight) -> BaseHeight {
+    let config = guard.settlement.data.archived.archive.get_config();
+    let is_urgent = !config.locations.is_empty() && guard.disk_space.get_usage().is_low();
+    height.add_blocks(if is_urgent { config.window_blocks } else { 0 })
+}
+
 async fn move_pages(
     guard: &Guard,
     downloader: &Downloader,
@@ -63,6 +72,7 @@ async fn move_pages(
         })
         .await?;
         let log = LogId { root: log.compute_root(), segment_count: log.get_leaf_count() };
+        let height = get_archiving_height(guard, height);
         let mut result;
         (result, archiver) =
             spawn_blocking(move || (archiver.run_step(log, height), archiver)).await?;
@@ -82,7 +92,8 @@ async fn move_snapshots(guard: &Guard, last_result: &LastResult) -> anyhow::Resu
     let mut moved_names = BTreeSet::new();
     loop {
         wait_for_mirror(guard).await;
-        let (disk, height) = (guard.settlement.disk.clone(), guard.settlement.get_view().height);
+        let disk = guard.settlement.disk.clone();
+        let height = get_archiving_height(guard, guard.settlement.get_view().height);
         let result;
         (result, moved_names) = spawn_blocking(move || {
             (disk.move_next_snapshot(height, &mut moved_names), moved_names)
