@@ -27,6 +27,9 @@ pub struct Broadcast {
     /// The fees of a dispute class are divided in proportion to it. Among equal deadlines, the
     /// highest goes first. It is not stored, so after a restart it is 1 until the next submission.
     pub weight: u8,
+    /// What a Reject protects. It multiplies `weight` for half of the fees, and decides which Rejects
+    /// are offered once some are outbid. It is at least 1, and like `weight` it is not stored.
+    pub value: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +41,15 @@ pub enum Outcome {
 
 impl Broadcast {
     pub fn new(class: Class, transaction: Transaction) -> Self {
-        Self { transaction, anchor: None, deadline: None, class, fee_cap: None, weight: 1 }
+        Self {
+            transaction,
+            anchor: None,
+            deadline: None,
+            class,
+            fee_cap: None,
+            weight: 1,
+            value: 1,
+        }
     }
 
     #[must_use]
@@ -64,6 +75,11 @@ impl Broadcast {
     #[must_use]
     pub fn with_weight(self, weight: u8) -> Self {
         Self { weight, ..self }
+    }
+
+    #[must_use]
+    pub fn with_value(self, value: u64) -> Self {
+        Self { value, ..self }
     }
 
     /// Returns the fee child's unsigned input, the output that it spends, and the key to sign with.

@@ -17,7 +17,9 @@ use tovana_chain::{
 use crate::driver::{Driver, Request};
 use crate::machine::{Event, FeeMachine, PostId};
 use crate::store::Store;
-use crate::{Broadcast, BroadcasterStatus, Outcome, Post, PostHandle, PostState, SlotForecast};
+use crate::{
+    Broadcast, BroadcasterStatus, Outcome, Post, PostHandle, PostState, SlotForecast, Weights,
+};
 
 /// A hung disk delays the caller's next move by no more than this.
 const DISPUTE_WRITE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -30,7 +32,7 @@ pub(crate) struct Shared {
     pub outcomes: Mutex<HashMap<Txid, watch::Sender<Outcome>>>,
     pub status: watch::Sender<BroadcasterStatus>,
     /// The sum of all [`SlotForecast`]s.
-    pub forecast_slot_count: Arc<AtomicU64>,
+    pub forecast: Arc<Mutex<Weights>>,
     post_count: AtomicU64,
 }
 
@@ -60,9 +62,8 @@ impl Broadcaster {
     ) -> Result<Self, StoreError> {
         let store = Store::open(directory)?;
         let machine = FeeMachine::new(key, min_reserve, store.get_coin_index());
-        let (outcomes, status, forecast_slot_count, post_count) = Default::default();
-        let shared =
-            Arc::new(Shared { follower, store, outcomes, status, forecast_slot_count, post_count });
+        let (outcomes, status, forecast, post_count) = Default::default();
+        let shared = Arc::new(Shared { follower, store, outcomes, status, forecast, post_count });
         let broadcasts = shared.store.list_broadcasts()?;
         for broadcast in &broadcasts {
             shared.register_txid(broadcast.transaction.compute_txid());
@@ -167,7 +168,7 @@ impl Broadcaster {
     }
 
     pub fn start_forecast(&self) -> SlotForecast {
-        SlotForecast::new(Arc::clone(&self.shared.forecast_slot_count))
+        SlotForecast::new(Arc::clone(&self.shared.forecast))
     }
 
     /// Returns the figures of the last round, which is at most a second old.

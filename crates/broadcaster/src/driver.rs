@@ -4,7 +4,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bitcoin::{BlockHash, TxOut};
@@ -109,7 +108,7 @@ impl Driver {
         self.events.extend(std::iter::from_fn(|| self.uploads.try_join_next()).flatten());
         let dropped = self.posts.extract_if(|_, sender| sender.is_closed());
         self.events.extend(dropped.map(|(id, _)| Event::Cancel(id)));
-        self.events.push(Event::Forecast(self.shared.forecast_slot_count.load(Ordering::Relaxed)));
+        self.events.push(Event::Forecast(*self.shared.forecast.lock()));
         self.events.extend(tip.map(Event::Tip));
     }
 

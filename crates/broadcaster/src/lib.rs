@@ -17,6 +17,7 @@ mod status;
 mod store;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod weights;
 
 pub use broadcast::{Anchor, Broadcast, Outcome};
 pub use broadcaster::Broadcaster;
@@ -24,3 +25,4 @@ pub use class::Class;
 pub use forecast::SlotForecast;
 pub use post::{Bidding, Post, PostError, PostHandle, PostState};
 pub use status::{BroadcastFailure, BroadcasterStatus};
+pub use weights::Weights;

@@ -124,6 +124,7 @@ fn decode_broadcast(record: Record, priority: Option<&Priority>) -> Result<Broad
         class: priority.map_or(default_class, |priority| priority.class),
         fee_cap: priority.and_then(|priority| priority.fee_cap).map(Amount::from_sat),
         weight: 1,
+        value: 1,
     })
 }
 

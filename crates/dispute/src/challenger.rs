@@ -245,6 +245,7 @@ impl<S: Selector> Challenger<S> {
             anchor_key: self.key,
             deadline,
             weight: 1,
+            value: 1,
         }
     }
 

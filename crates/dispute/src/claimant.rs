@@ -88,6 +88,7 @@ impl<A: Asserter> Claimant<A> {
             anchor_key: self.key,
             deadline: self.compute_assert_deadline(transcript),
             weight: 1,
+            value: 1,
         }))
     }
 
@@ -101,6 +102,7 @@ impl<A: Asserter> Claimant<A> {
             anchor_key: self.key,
             deadline: self.compute_dismiss_deadline(transcript),
             weight: 1,
+            value: 1,
         })
     }
 

@@ -31,6 +31,8 @@ pub struct Move {
     pub deadline: BaseHeight,
     /// Its share of the fees: the [chain length](crate::Urgency) of a Reject, and otherwise 1.
     pub weight: u8,
+    /// The [value](crate::Urgency) that a Reject protects, and otherwise 1.
+    pub value: u64,
 }
 
 /// Returns the last height before a relative timelock of `timeout_blocks` lets the other party

@@ -117,8 +117,9 @@ impl Rejecter {
     fn build_move(&self, kind: MoveKind, transaction: Transaction, claim: &FalseClaim) -> Move {
         let is_node = kind == MoveKind::RejectTreeNode;
         let anchor_vout = if is_node { FAN_OUT_ANCHOR_VOUT } else { REJECT_ANCHOR_VOUT };
-        let (deadline, weight) = (claim.get_deadline(), claim.urgency.chain_length);
-        Move { kind, transaction, anchor_vout, anchor_key: self.key, deadline, weight }
+        let (deadline, Urgency { chain_length: weight, value, .. }) =
+            (claim.get_deadline(), claim.urgency);
+        Move { kind, transaction, anchor_vout, anchor_key: self.key, deadline, weight, value }
     }
 }
 

@@ -3,7 +3,7 @@
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::graph::ClaimTerms;
 use tovana_protocol::graph::padding::{PADDING_COUNT, build_padding, get_link};
-use tovana_protocol::{BaseHeight, Era, Genesis, Parameters, VaultIndex};
+use tovana_protocol::{Amount, BaseHeight, Era, Genesis, Parameters, VaultIndex};
 
 use crate::{ChainError, FinalizedChain, Inclusion};
 
@@ -60,11 +60,20 @@ pub struct Urgency {
     pub repay_height: Option<BaseHeight>,
     /// The block slots that the claimant has paid for: the Claim and its final Paddings.
     pub chain_length: u8,
+    /// The vault's amount, or 1 unless the vault is known to be funded. It is rounded up to a power of
+    /// two, because only Rejects with equal bids share a fee child.
+    pub value: u64,
 }
 
 impl Urgency {
-    /// Of a Claim that has no Padding, and that needs them.
-    pub const LOWEST: Self = Self { repay_height: None, chain_length: 1 };
+    /// Of a Claim that has no Padding, that needs them, and that has no funded vault.
+    pub const LOWEST: Self = Self { repay_height: None, chain_length: 1, value: 1 };
+
+    #[must_use]
+    pub fn with_vault_amount(self, amount: Option<Amount>) -> Self {
+        let round_up = |amount: Amount| amount.0.checked_next_power_of_two().unwrap_or(u64::MAX);
+        Self { value: amount.map_or(1, round_up), ..self }
+    }
 }
 
 /// The timelocks of the Repays of a network's vaults.
@@ -91,7 +100,7 @@ impl RepayTimelocks {
         self.terms.is_padded && claim.can_grow()
     }
 
-    /// Brings `claim` up to date, and returns its urgency.
+    /// Brings `claim` up to date, and returns its urgency without the vault's amount.
     ///
     /// An earlier era's vault may have either form of Repay, so the earlier timeout counts. Once
     /// that vault is swept, `is_exposed` is false, and a bare Claim on it precedes no other.
@@ -111,6 +120,6 @@ impl RepayTimelocks {
             || (index < self.first_vault_index && is_exposed()))
         .then(|| claim.claim_height.add_blocks(self.unpadded_timeout));
         let repay_height = padded_height.into_iter().chain(unpadded_height).min();
-        Ok(Urgency { repay_height, chain_length: 1 + claim.padding_count })
+        Ok(Urgency { repay_height, chain_length: 1 + claim.padding_count, ..Urgency::LOWEST })
     }
 }

@@ -137,6 +137,7 @@ mod tests {
             bidding: Bidding::ByClass,
             deadline: None,
             weight: 1,
+            value: 1,
             min_rate: 0,
             max_rate: u64::MAX,
         }

@@ -7,8 +7,8 @@ use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_amounts, sum_coins};
 
 use super::FeeMachine;
 use super::sharing::count_slots;
-use crate::Class;
 use crate::class::ByClass;
+use crate::{Class, Weights};
 
 /// The reserve covers what is pending at this multiple of the current fee rate.
 const RESERVE_FACTOR: u64 = 4;
@@ -26,9 +26,8 @@ pub fn compute_fixed_reserve(min_reserve: u64, peak_total: u64) -> u64 {
 
 /// Returns the liquidity that a watcher keeps from exits, so that it can still raise its bids.
 ///
-/// Outbidding a move costs about 300 times its sender's coins. The cheapest way to outbid a Reject
-/// in era 3 costs about as much as those coins, so less than a vault would make that attack profitable
-/// (journal/padded-claims.md).
+/// Outbidding a move costs about 300 times its sender's coins, and outbidding the largest flood of
+/// Rejects about as much as those coins (journal/padded-claims.md).
 pub fn compute_bid_reserve(max_vault_amount: u64) -> u64 {
     max_vault_amount
 }
@@ -93,17 +92,19 @@ impl FeeMachine {
     }
 
     pub(super) fn count_pending_slots(&self, class: Class) -> u64 {
-        self.count_slots_with_forecast(class, self.queue.job_counts[class])
+        let slot_count =
+            count_slots(self.queue.job_counts[class], self.get_parents_per_child(class));
+        slot_count.saturating_add(self.get_forecast(class).by_length as u64)
     }
 
-    /// Counts the slots of each pending job as many times as its weight.
-    pub(super) fn count_weighted_slots(&self, class: Class) -> u64 {
-        self.count_slots_with_forecast(class, self.queue.total_weights[class])
+    /// Adds the weights of each pending job once for each slot that it takes.
+    pub(super) fn sum_pending_weights(&self, class: Class) -> Weights {
+        self.queue.total_weights[class].add_fee_children(self.get_parents_per_child(class))
+            + self.get_forecast(class)
     }
 
-    fn count_slots_with_forecast(&self, class: Class, job_count: usize) -> u64 {
-        let forecast = if class == Class::Reject { self.forecast_slot_count } else { 0 };
-        count_slots(job_count, self.get_parents_per_child(class)).saturating_add(forecast)
+    fn get_forecast(&self, class: Class) -> Weights {
+        if class == Class::Reject { self.forecast } else { Weights::default() }
     }
 }
 
@@ -182,7 +183,8 @@ mod tests {
     fn reserves_follow_the_market_and_the_forecast_of_rejects() {
         let mut machine = build_machine();
         assert_eq!(machine.compute_budget().repayment_reserve, 250);
-        (machine.market, machine.forecast_slot_count) = (Market::from_rates(&[10], None), 3);
+        (machine.market, machine.forecast) =
+            (Market::from_rates(&[10], None), Weights::from_count(3));
         let budget = machine.compute_budget();
         assert_eq!(Class::ALL.map(|class| budget.pending_reserves[class]), [0, 120, 0, 0]);
         assert_eq!(budget.repayment_reserve, 5_120);

@@ -8,7 +8,7 @@ use tovana_protocol::BaseHeight;
 
 use super::CoinIndex;
 use super::market::MEDIAN_SLOT_COUNT;
-use crate::{Broadcast, Class, Outcome, Post, PostState};
+use crate::{Broadcast, Class, Outcome, Post, PostState, Weights};
 
 /// The confirmed chain. It may be ahead of the last [`Tip`], and may change between two lookups.
 pub trait ChainView {
@@ -68,8 +68,8 @@ pub enum Event {
     Cancel(PostId),
     /// A funded transaction will never be submitted.
     Release(Transaction),
-    /// The slots of Rejects that cannot be submitted yet.
-    Forecast(u64),
+    /// The weighted slots of Rejects that cannot be submitted yet.
+    Forecast(Weights),
     /// Each [`Action::Send`] gets exactly one.
     Reply(PackageId, Reply),
     /// Enough time has passed to repeat failed uploads.

@@ -32,10 +32,10 @@ use self::offer::Offer;
 use self::queue::{JobId, Queue};
 use self::reject_floor::RejectFloor;
 use self::scan::Ready;
-pub(crate) use self::sharing::{MAX_PARENTS_PER_CHILD, count_slots};
+pub(crate) use self::sharing::MAX_PARENTS_PER_CHILD;
 pub use self::wallet::CoinIndex;
 use self::wallet::Wallet;
-use crate::{BroadcastFailure, BroadcasterStatus};
+use crate::{BroadcastFailure, BroadcasterStatus, Weights};
 
 /// A restart searches at most this many new blocks for coins.
 const COIN_INDEX_INTERVAL_BLOCKS: u32 = 128;
@@ -72,10 +72,12 @@ pub struct FeeMachine {
     /// The inputs of funded transactions that are not submitted yet. A first input maps to its
     /// transaction's change, and any other to zero.
     reserved: BTreeMap<OutPoint, u64>,
-    forecast_slot_count: u64,
+    forecast: Weights,
     /// Below this tip, each Reject has a fee child of its own.
     reject_sharing_height: BaseHeight,
     reject_floor: RejectFloor,
+    /// The last tip whose block outbid Rejects.
+    outbid_height: Option<BaseHeight>,
     package_count: u64,
     coin_index_height: BaseHeight,
     /// The deadline of the last move or Reject that was invalid, and the reason.
@@ -98,9 +100,10 @@ impl FeeMachine {
             ready: Vec::new(),
             offers: Vec::new(),
             reserved: BTreeMap::new(),
-            forecast_slot_count: 0,
+            forecast: Weights::default(),
             reject_sharing_height: BaseHeight(0),
             reject_floor: RejectFloor::default(),
+            outbid_height: None,
             package_count: 0,
             coin_index_height: BaseHeight(0),
             invalid_move: None,
@@ -182,7 +185,7 @@ impl FeeMachine {
             }
             Event::Cancel(id) => self.cancel_post(JobId::Post(id)),
             Event::Release(transaction) => self.release_inputs(&transaction),
-            Event::Forecast(slot_count) => self.forecast_slot_count = slot_count,
+            Event::Forecast(forecast) => self.forecast = forecast,
             Event::Reply(id, reply) => self.apply_reply(id, reply),
             Event::Retry => self.offers.iter_mut().for_each(Offer::retry_failed_upload),
         }

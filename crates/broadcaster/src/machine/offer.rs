@@ -1,5 +1,6 @@
 //! One submission to the base ledger: broadcasts with their fee child, or one post.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use bitcoin::{Amount, Transaction, Txid};
@@ -37,11 +38,12 @@ pub(super) struct Rank {
     class: Class,
     /// Among moves, a lease or a demand has more time than a game does.
     is_post: bool,
+    value: Reverse<u64>,
 }
 
 impl From<Class> for Rank {
     fn from(class: Class) -> Self {
-        Self { is_priced_out: false, class, is_post: false }
+        Self { is_priced_out: false, class, is_post: false, value: Reverse(1) }
     }
 }
 
@@ -50,6 +52,8 @@ pub(super) struct Offer {
     pub class: Class,
     /// Whether its cap is below the market, so that its coins are better used by any other offer.
     pub is_priced_out: bool,
+    /// The highest [`Broadcast::value`](crate::Broadcast::value) among its members.
+    pub value: u64,
     /// Never empty.
     pub members: Vec<JobId>,
     /// The tip for which it was planned.
@@ -72,6 +76,7 @@ impl Offer {
         Self {
             class,
             is_priced_out: false,
+            value: 1,
             members: vec![member],
             height,
             slot_count: 1,
@@ -89,6 +94,7 @@ impl Offer {
             is_priced_out: self.is_priced_out,
             class: self.class,
             is_post: self.is_post() && self.class == Class::Move,
+            value: Reverse(self.value),
         }
     }
 

@@ -11,7 +11,7 @@ use super::PostId;
 use super::bid::{Bid, round_down};
 use super::post_job::PostJob;
 use crate::class::ByClass;
-use crate::{Bidding, Broadcast, Class, Post};
+use crate::{Bidding, Broadcast, Class, Post, Weights};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum JobId {
@@ -27,8 +27,15 @@ pub(super) struct Terms {
     pub bidding: Bidding,
     pub deadline: Option<BaseHeight>,
     pub weight: u8,
+    pub value: u64,
     pub min_rate: u64,
     pub max_rate: u64,
+}
+
+impl Terms {
+    pub fn get_weights(&self) -> Weights {
+        Weights::new(self.weight, self.value)
+    }
 }
 
 pub(super) enum Subject {
@@ -59,16 +66,22 @@ impl Job {
             self.sequence,
         )
     }
+
+    fn get_value_priority(&self) -> Option<(Reverse<u128>, Priority)> {
+        (self.terms.class == Class::Reject)
+            .then(|| (Reverse(self.terms.get_weights().by_value), self.get_priority()))
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Queue {
     jobs: BTreeMap<JobId, Job>,
     order: BTreeMap<Priority, JobId>,
+    rejects_by_value: BTreeMap<(Reverse<u128>, Priority), JobId>,
     /// Each input of each broadcast.
     spends: BTreeSet<(OutPoint, Txid)>,
     pub job_counts: ByClass<usize>,
-    pub total_weights: ByClass<usize>,
+    pub total_weights: ByClass<Weights>,
     pub fees_paid: u64,
     next_sequence: u64,
 }
@@ -118,6 +131,11 @@ impl Queue {
         self.order.range(range).map(|(_, id)| *id)
     }
 
+    /// Returns the Rejects that may bid the most first, and equal ones in order of priority.
+    pub fn list_rejects_by_value(&self) -> impl Iterator<Item = JobId> {
+        self.rejects_by_value.values().copied()
+    }
+
     /// Returns a broadcast that spends `outpoint`.
     pub fn find_spender(&self, outpoint: OutPoint) -> Option<Txid> {
         let (spent, txid) = self.spends.range((outpoint, Txid::all_zeros())..).next()?;
@@ -147,28 +165,43 @@ impl Queue {
     /// A repeated submission can only raise the priority and the fee cap.
     pub fn insert_broadcast(&mut self, broadcast: Broadcast) {
         let txid = broadcast.transaction.compute_txid();
-        let Broadcast { class, deadline, fee_cap, weight, .. } = broadcast;
+        let Broadcast { class, deadline, fee_cap, weight, value, .. } = broadcast;
         // At worst it has a fee child to itself, and so pays for two slots.
         let max_rate = fee_cap.map_or(u64::MAX, |cap| round_down(cap.to_sat() / 2));
         if let Some(mut job) = self.detach_job(JobId::Broadcast(txid)) {
             job.terms.class = job.terms.class.min(class);
             job.terms.deadline = job.terms.deadline.into_iter().chain(deadline).min();
             job.terms.weight = job.terms.weight.max(weight);
+            job.terms.value = job.terms.value.max(value);
             job.terms.max_rate = job.terms.max_rate.max(max_rate);
             return self.attach_job(JobId::Broadcast(txid), job);
         }
         self.spends
             .extend(broadcast.transaction.input.iter().map(|input| (input.previous_output, txid)));
-        let terms =
-            Terms { class, bidding: Bidding::ByClass, deadline, weight, min_rate: 0, max_rate };
+        let terms = Terms {
+            class,
+            bidding: Bidding::ByClass,
+            deadline,
+            weight,
+            value,
+            min_rate: 0,
+            max_rate,
+        };
         self.insert_job(JobId::Broadcast(txid), Subject::Broadcast(broadcast), terms);
     }
 
     pub fn insert_post(&mut self, id: JobId, post: Post) {
         let Post { class, bidding, deadline, fee_cap, min_fee, .. } = post;
         let max_rate = fee_cap.map_or(u64::MAX, Amount::to_sat);
-        let terms =
-            Terms { class, bidding, deadline, weight: 1, min_rate: min_fee.to_sat(), max_rate };
+        let terms = Terms {
+            class,
+            bidding,
+            deadline,
+            weight: 1,
+            value: 1,
+            min_rate: min_fee.to_sat(),
+            max_rate,
+        };
         self.insert_job(id, Subject::Post(Box::new(PostJob::new(post))), terms);
     }
 
@@ -198,7 +231,8 @@ impl Queue {
 
     fn attach_job(&mut self, id: JobId, job: Job) {
         self.job_counts[job.terms.class] += 1;
-        self.total_weights[job.terms.class] += usize::from(job.terms.weight);
+        self.total_weights[job.terms.class] += job.terms.get_weights();
+        self.rejects_by_value.extend(job.get_value_priority().zip(Some(id)));
         self.order.insert(job.get_priority(), id);
         self.jobs.insert(id, job);
     }
@@ -206,7 +240,10 @@ impl Queue {
     fn detach_job(&mut self, id: JobId) -> Option<Job> {
         let job = self.jobs.remove(&id)?;
         self.job_counts[job.terms.class] -= 1;
-        self.total_weights[job.terms.class] -= usize::from(job.terms.weight);
+        self.total_weights[job.terms.class] -= job.terms.get_weights();
+        if let Some(priority) = job.get_value_priority() {
+            self.rejects_by_value.remove(&priority);
+        }
         self.order.remove(&job.get_priority());
         Some(job)
     }

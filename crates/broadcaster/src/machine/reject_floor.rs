@@ -23,17 +23,9 @@ impl RejectFloor {
         self.rate.checked_shr(halving_count).unwrap_or(0).min(ceiling / CEILING_DIVISOR)
     }
 
-    /// `outbid_rates` are the bids that lost the block at `tip`, among `ready_count` Rejects.
-    /// The number of Paddings allows for the loss of a sixteenth of them.
-    pub fn record_block(
-        &mut self,
-        tip: BaseHeight,
-        mut outbid_rates: Vec<u64>,
-        ready_count: usize,
-    ) {
-        outbid_rates.sort_unstable_by(|left, right| right.cmp(left));
-        let Some(rate) = outbid_rates.get(ready_count / 16) else { return };
-        let rate = rate.saturating_mul(2).max(1);
+    /// The block at `tip` has outbid Rejects that offered `outbid_rate`.
+    pub fn record_block(&mut self, tip: BaseHeight, outbid_rate: u64) {
+        let rate = outbid_rate.saturating_mul(2).max(1);
         if rate > self.get_rate(tip, u64::MAX) {
             *self = Self { rate, height: tip };
         }

@@ -1,5 +1,6 @@
 //! One round: renew the bids, group the ready jobs into offers, fund those, and send them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tovana_base_client::MAX_REORG_DEPTH;
@@ -15,7 +16,7 @@ use super::selection::CoinPool;
 use super::sharing::MAX_PARENTS_PER_CHILD;
 use super::{Action, ChainView, FeeMachine, Package, PackageId};
 use crate::class::ByClass;
-use crate::{Class, Post};
+use crate::{Class, Post, Weights};
 
 /// A job is urgent this close to its deadline, and earlier behind a backlog.
 const URGENT_BLOCKS: u64 = 64;
@@ -38,7 +39,7 @@ impl FeeMachine {
         self.update_posts(chain);
         self.drop_lost_coins();
         self.plan_consolidation();
-        self.raise_reject_floor(chain);
+        self.detect_outbid_rejects(chain);
         self.scan_queue(chain);
         self.renew_bids();
         let ready = self.ready.iter().map(|ready| ready.id).collect();
@@ -115,14 +116,15 @@ impl FeeMachine {
 
     fn renew_bids(&mut self) {
         let count_job_slots = |id: &JobId| if matches!(id, JobId::Broadcast(_)) { 2 } else { 1 };
-        let mut weighted_slots = ByClass::<u64>::default();
+        let mut weighted_slots = ByClass::<Weights>::default();
         for Ready { id, terms } in &self.ready {
-            weighted_slots[terms.class] += count_job_slots(id) * u64::from(terms.weight);
+            weighted_slots[terms.class] +=
+                (0..count_job_slots(id)).map(|_| terms.get_weights()).sum();
         }
         let backlogs = ByClass::from_fn(|class| self.count_pending_slots(class));
         // Every Reject is needed, so the first ones must leave enough for the last.
         weighted_slots[Class::Reject] =
-            weighted_slots[Class::Reject].max(self.count_weighted_slots(Class::Reject));
+            weighted_slots[Class::Reject].compute_maximum(self.sum_pending_weights(Class::Reject));
         let is_flood = backlogs[Class::Reject] >= FLOOD_SLOT_COUNT;
         let budget = self.compute_budget();
         let mut remaining_fees = ByClass::from_fn(|class| budget.compute_block_allowance(class));
@@ -138,8 +140,7 @@ impl FeeMachine {
                 let ceiling = match terms.class.is_dispute() {
                     true => {
                         let allowance = budget.compute_block_allowance(terms.class);
-                        allowance.saturating_mul(terms.weight.into())
-                            / weighted_slots[terms.class].max(1)
+                        terms.get_weights().compute_share(weighted_slots[terms.class], allowance)
                     }
                     // Equal parts could all be below the market, and then none would ever confirm.
                     false => remaining_fees[terms.class] / count_job_slots(id),
@@ -158,7 +159,7 @@ impl FeeMachine {
     }
 
     /// `ready` must still be that of the last round, because other Rejects may displace its own.
-    fn raise_reject_floor(&mut self, chain: &dyn ChainView) {
+    fn detect_outbid_rejects(&mut self, chain: &dyn ChainView) {
         // While the node catches up, no block can have outbid it.
         if self.tip != self.server_height {
             return;
@@ -173,7 +174,15 @@ impl FeeMachine {
             (bid.height? < self.tip && matches!(chain.get_confirmation(&txid), Ok(None)))
                 .then_some(rate)
         });
-        self.reject_floor.record_block(self.tip, outbid_rates.collect(), rejects().count());
+        let mut outbid_rates: Vec<_> = outbid_rates.collect();
+        outbid_rates.sort_unstable_by_key(|rate| Reverse(*rate));
+        // The number of Paddings allows for the loss of a sixteenth of the Rejects in each block.
+        if let Some(rate) = outbid_rates.get(rejects().count() / 16) {
+            self.reject_floor.record_block(self.tip, *rate);
+        }
+        if !outbid_rates.is_empty() {
+            self.outbid_height = Some(self.tip);
+        }
     }
 
     /// An offer that was sent holds its coins until the next block, whatever becomes of its members.
@@ -272,6 +281,8 @@ impl FeeMachine {
         for offer in &mut self.offers {
             let job = self.queue.get_job(offer.members[0]);
             offer.is_priced_out = job.is_some_and(|job| self.market.has_outbid(job.terms.max_rate));
+            let jobs = offer.members.iter().filter_map(|id| self.queue.get_job(*id));
+            offer.value = jobs.map(|job| job.terms.value).max().unwrap_or(1);
         }
         let (mut budget, mut pool) = (self.compute_budget(), self.build_coin_pool());
         let mut offers = std::mem::take(&mut self.offers);

@@ -40,7 +40,7 @@ fn get_delay_blocks(input: &TxIn) -> u32 {
 #[derive(Clone, Copy)]
 pub(super) struct Ready {
     pub id: JobId,
-    /// With the class, deadline and weight of its first descendant in the queue's order.
+    /// With the class, deadline, weight and value of its first descendant in the queue's order.
     pub terms: Terms,
 }
 
@@ -65,16 +65,15 @@ impl FeeMachine {
         // A job whose cap is below the market would only hold a slot, so it gets what is left.
         for is_priced_out in [false, true] {
             for class in Class::ALL {
-                for id in queue.list_class(class) {
-                    if !scanner.has_free_slot(class) {
-                        break;
-                    }
-                    if let Some(job) = queue.get_job(id)
-                        && is_priced_out == self.market.has_outbid(job.terms.max_rate)
-                    {
-                        scanner.visit_job(id, &job.terms, 0);
-                    }
+                let is_due =
+                    |terms: &Terms| is_priced_out == self.market.has_outbid(terms.max_rate);
+                // Otherwise outbidding the low bids for small vaults would keep a large one's Reject
+                // in the queue. The other half of the slots still serves the earliest deadlines.
+                if class == Class::Reject && self.outbid_height == Some(tip) {
+                    let ids = queue.list_rejects_by_value();
+                    scanner.visit_jobs(ids, (class, MAX_CLASS_SLOT_COUNT / 2), is_due);
                 }
+                scanner.visit_jobs(queue.list_class(class), (class, MAX_CLASS_SLOT_COUNT), is_due);
             }
         }
         let Scanner { ready, visited, .. } = scanner;
@@ -120,12 +119,29 @@ struct Scanner<'a> {
 }
 
 impl Scanner<'_> {
-    fn has_free_slot(&self, class: Class) -> bool {
+    /// Stops once `class` has `max_slot_count` slots, or the block has no more for it.
+    fn visit_jobs(
+        &mut self,
+        ids: impl Iterator<Item = JobId>,
+        (class, max_slot_count): (Class, u64),
+        is_due: impl Fn(&Terms) -> bool,
+    ) {
+        for id in ids {
+            if !self.has_free_slot(class, max_slot_count) {
+                break;
+            }
+            if let Some(job) = self.queue.get_job(id).filter(|job| is_due(&job.terms)) {
+                self.visit_job(id, &job.terms, 0);
+            }
+        }
+    }
+
+    fn has_free_slot(&self, class: Class, max_slot_count: u64) -> bool {
         let slot_counts = ByClass::from_fn(|class| {
             let (broadcast_count, post_count) = self.job_counts[class];
             count_slots(broadcast_count, self.parents_per_child[class]) + post_count
         });
-        slot_counts[class] < MAX_CLASS_SLOT_COUNT
+        slot_counts[class] < max_slot_count
             && slot_counts.sum_through(Class::Routine) < get_cumulative_slot_limit(class)
     }
 
@@ -149,12 +165,13 @@ impl Scanner<'_> {
             Subject::Post(_) => Readiness::Waiting(self.tip),
         };
         if readiness == Readiness::Ready {
-            let Terms { class, deadline, weight, .. } = *descendant;
+            let Terms { class, deadline, weight, value, .. } = *descendant;
             match job.subject {
                 Subject::Broadcast(_) => self.job_counts[class].0 += 1,
                 Subject::Post(_) => self.job_counts[class].1 += 1,
             }
-            self.ready.push(Ready { id, terms: Terms { class, deadline, weight, ..job.terms } });
+            self.ready
+                .push(Ready { id, terms: Terms { class, deadline, weight, value, ..job.terms } });
         }
         self.visited.insert(id, readiness);
         readiness

@@ -1,7 +1,7 @@
 //! Which coins pay for which offer.
 //!
 //! Only confirmed coins are spent, because unconfirmed change would chain unrelated packages. When
-//! the free coins are too few, an offer takes those of a lower class, and outbids their spender.
+//! the free coins are too few, an offer takes those of a lower class or value, and outbids their spender.
 
 use std::collections::BTreeMap;
 

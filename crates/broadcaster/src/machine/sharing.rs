@@ -16,7 +16,7 @@ pub(crate) const MAX_PARENTS_PER_CHILD: usize = 8;
 const UNSHARED_BLOCKS: u32 = 64;
 
 /// Returns the block slots that `parent_count` transactions take with their fee children.
-pub(crate) fn count_slots(parent_count: usize, parents_per_child: usize) -> u64 {
+pub(super) fn count_slots(parent_count: usize, parents_per_child: usize) -> u64 {
     (parent_count + parent_count.div_ceil(parents_per_child)) as u64
 }
 

@@ -249,25 +249,12 @@ fn escalating_posts_of_many_nodes_pay_the_outside_rate_but_expedited_ones_would_
     assert!(escalating_fee <= TRAFFIC_RATE * 5 / 4 && expedited_fee > 100 * TRAFFIC_RATE);
 }
 
-/// Outbids the highest bid in each of `block_count` blocks, and returns what that costs.
-fn outbid_node(world: &mut World, block_count: u32) -> u64 {
-    let mut cost = 0;
-    for _ in 0..block_count {
-        world.run_node();
-        let rate = world.chain.ledger.get_fee_market().bands[0].fee_rate;
-        world.chain.bid_for_block(rate + 1);
-        world.chain.mine_block();
-        cost += 300 * rate;
-    }
-    cost
-}
-
 #[test]
 fn keeping_an_escalating_post_out_of_60_blocks_costs_more_than_a_hundred_vaults() {
     let mut world = World::new(16, 0);
     let fee_cap = Amount::from_sat(MIN_RESERVE);
     world.node.submit_post(build_exit_post(Bidding::Escalating).with_fee_cap(fee_cap));
-    let cost = outbid_node(&mut world, 60);
+    let cost = world.outbid_node(60);
     assert!(cost > 100 * MAX_VAULT_AMOUNT, "outbidding the post costs only {cost}");
 }
 
@@ -295,7 +282,7 @@ fn check_outbidding_cost_after_exits(capital: u64) {
     world.node.submit_post(payout);
     world.run_blocks(2);
     world.submit_move();
-    let cost = outbid_node(&mut world, 23);
+    let cost = world.outbid_node(23);
     assert!(cost > 100 * MAX_VAULT_AMOUNT, "outbidding the move costs only {cost}");
 }
 

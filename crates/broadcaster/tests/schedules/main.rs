@@ -5,6 +5,7 @@ mod attacks;
 mod catch_up;
 mod checker;
 mod coins;
+mod outbidding;
 mod padded_claims;
 mod reject_capacity;
 mod repayment;

@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, Sequence};
 use tovana_broadcaster::machine::{Action, Event};
 use tovana_broadcaster::testing::chain::{build_open_output, build_transaction};
-use tovana_broadcaster::{Broadcast, Class};
+use tovana_broadcaster::{Broadcast, Class, Weights};
 use tovana_protocol::graph::padding::PADDING_COUNT;
 use tovana_protocol::{BaseHeight, Parameters};
 
@@ -81,7 +81,7 @@ fn attacker_that_outbids_only_low_bids_takes_few_blocks_from_a_backlog() {
             (0..16_000).map(|_| world.build_broadcast(Class::Reject, 0).1.with_deadline(deadline));
         let rejects = rejects.collect();
         world.node.submit_broadcasts(rejects);
-        world.node.events.push(Event::Forecast(150_000));
+        world.node.events.push(Event::Forecast(Weights::from_count(150_000)));
         let mut bought_count = 0;
         for _ in 0..60 {
             world.run_node();
@@ -102,7 +102,7 @@ fn attacker_that_outbids_only_low_bids_takes_few_blocks_from_a_backlog() {
 #[test]
 fn outbid_rejects_raise_the_bids_of_those_that_displace_them() {
     let (mut world, mut connectors) = (World::new(128, 1_024), Vec::new());
-    world.node.events.push(Event::Forecast(150_000));
+    world.node.events.push(Event::Forecast(Weights::from_count(150_000)));
     for timeout_blocks in [20, 18, 16, 14] {
         let (added, rejects): (Vec<_>, _) =
             (0..240).map(|_| world.build_broadcast(Class::Reject, timeout_blocks)).unzip();
@@ -128,7 +128,10 @@ fn estimate_outbidding_cost(timeout: u32, weight: u8) -> u64 {
         let mut world = World::new(16, 0);
         let reject = world.build_broadcast(Class::Reject, timeout).1.with_weight(weight);
         world.node.submit_broadcasts(vec![reject]);
-        world.node.events.push(Event::Forecast(u64::from(height) * 300 * 9 / 8));
+        world
+            .node
+            .events
+            .push(Event::Forecast(Weights::from_count(u64::from(height) * 300 * 9 / 8)));
         world.traffic_rate = CAPITAL;
         world.run_blocks(2);
         world.chain.ledger.get_fee_market().bands[0].fee_rate

@@ -54,6 +54,23 @@ impl World {
         self.run_node();
     }
 
+    pub fn get_highest_rate(&self) -> u64 {
+        self.chain.ledger.get_fee_market().bands[0].fee_rate
+    }
+
+    /// Outbids the highest bid in each of `block_count` blocks, and returns what that costs.
+    pub fn outbid_node(&mut self, block_count: u32) -> u64 {
+        let mut cost = 0;
+        for _ in 0..block_count {
+            self.run_node();
+            let rate = self.get_highest_rate();
+            self.chain.bid_for_block(rate + 1);
+            self.chain.mine_block();
+            cost += 300 * rate;
+        }
+        cost
+    }
+
     pub fn compute_deadline(&self, timeout_blocks: u32) -> BaseHeight {
         self.chain.get_height().add_blocks(timeout_blocks)
     }

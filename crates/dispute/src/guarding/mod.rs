@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{BaseHeight, Parameters, Signature, VaultIndex};
+use tovana_protocol::{Amount, BaseHeight, Parameters, Signature, VaultIndex};
 
 pub use self::turn::RejectTurn;
 use crate::setup::ChannelId;
 use crate::{
     ChainError, ChannelPhase, ClaimChain, FalseClaim, FinalizedChain, Inclusion, Move, Outcome,
-    Rejecter, RepayTimelocks,
+    Rejecter, RepayTimelocks, Urgency,
 };
 
 /// What the party knows of the claimant without asking anyone.
@@ -26,6 +26,9 @@ pub trait View {
     fn get_settlement_lag_blocks(&self) -> Option<u32>;
     /// Whether a Claim on `index` could release a vault, now or once funded.
     fn is_exposed(&self, index: VaultIndex) -> bool;
+    /// Returns the amount of the vault of `index`, if it is known to be funded. Any amount is free to
+    /// name in a vault that is never funded.
+    fn find_funded_amount(&self, index: VaultIndex) -> Option<Amount>;
     /// Whether the party signs no vault, and so knows one only once it is registered.
     fn relies_on_registration(&self) -> bool {
         false
@@ -83,10 +86,11 @@ struct OpenClaim {
     chain: ClaimChain,
     /// False if it is open only because its vault may be registered after its timeout.
     has_vault: bool,
+    funded_amount: Option<Amount>,
     /// All are valid.
     signatures: BTreeMap<ChannelId, Signature>,
     needs_review: bool,
-    /// Whether its Reject was sent with the current chain length.
+    /// Whether its Reject was sent with the current chain length and value.
     is_sent: bool,
 }
 
@@ -160,9 +164,9 @@ impl ClaimantGuard {
         self.is_challenge_delayed
     }
 
-    /// Adds the weights of the Rejects that are still to be sent. Each is 1 before era 3.
-    pub fn sum_unsent_weights(&self) -> usize {
-        self.iterate_unsent_claims().map(|open| usize::from(open.claim.urgency.chain_length)).sum()
+    /// Returns the urgency of each Reject that is still to be sent.
+    pub fn iterate_unsent_urgencies(&self) -> impl Iterator<Item = Urgency> {
+        self.iterate_unsent_claims().map(|open| open.claim.urgency)
     }
 
     fn iterate_unsent_claims(&self) -> impl Iterator<Item = &OpenClaim> {
@@ -194,7 +198,15 @@ impl ClaimantGuard {
                     || chain.is_complete());
             if has_vault || may_precede_registration {
                 let (signatures, needs_review, is_sent) = (BTreeMap::new(), true, false);
-                let open = OpenClaim { claim, chain, has_vault, signatures, needs_review, is_sent };
+                let open = OpenClaim {
+                    claim,
+                    chain,
+                    has_vault,
+                    funded_amount: None,
+                    signatures,
+                    needs_review,
+                    is_sent,
+                };
                 self.open_claims.insert(claim.vault_index, open);
             } else if is_recent {
                 self.dormant_claims.push(claim);
@@ -240,7 +252,7 @@ impl ClaimantGuard {
             .collect()
     }
 
-    /// Forgets the Claims that are void, and looks for the Paddings and signatures of the others.
+    /// Forgets the Claims that are void, and looks for the Paddings, amounts and signatures of the others.
     fn review_claims(
         &mut self,
         view: &impl View,
@@ -259,7 +271,10 @@ impl ClaimantGuard {
                 (self.claim_key, index),
                 || view.is_exposed(index),
             )?;
-            open.is_sent &= urgency.chain_length == open.claim.urgency.chain_length;
+            open.funded_amount = open.funded_amount.or_else(|| view.find_funded_amount(index));
+            let urgency = urgency.with_vault_amount(open.funded_amount);
+            open.is_sent &= (urgency.chain_length, urgency.value)
+                == (open.claim.urgency.chain_length, open.claim.urgency.value);
             (open.claim.urgency, open.needs_review) = (urgency, false);
             for id in phases.keys() {
                 let rejecter = &self.channels[id].rejecter;
@@ -310,7 +325,9 @@ impl ClaimantGuard {
         }
         self.open_claims.retain(|index, open| {
             open.is_sent |= due_indexes.contains(index);
-            !open.is_sent || self.timelocks.awaits_paddings(&open.chain)
+            !open.is_sent
+                || open.funded_amount.is_none()
+                || self.timelocks.awaits_paddings(&open.chain)
         });
         Ok((!moves.is_empty()).then_some(Action::SendRejects(moves)))
     }

@@ -15,6 +15,7 @@ struct TestView {
     simulation: Simulation,
     claims: Vec<FalseClaim>,
     vault_indexes: BTreeSet<VaultIndex>,
+    funded_amounts: BTreeMap<VaultIndex, Amount>,
     signatures: BTreeMap<VaultIndex, Signature>,
     lag_blocks: Option<u32>,
     turn: Option<RejectTurn>,
@@ -37,6 +38,10 @@ impl View for TestView {
 
     fn is_exposed(&self, index: VaultIndex) -> bool {
         self.vault_indexes.contains(&index)
+    }
+
+    fn find_funded_amount(&self, index: VaultIndex) -> Option<Amount> {
+        self.funded_amounts.get(&index).copied()
     }
 
     fn relies_on_registration(&self) -> bool {
@@ -65,6 +70,7 @@ impl TestView {
             simulation,
             claims,
             vault_indexes,
+            funded_amounts: BTreeMap::new(),
             signatures,
             lag_blocks: Some(0),
             turn: None,
@@ -134,7 +140,7 @@ fn a_claim_costs_no_reject_and_no_call_until_it_has_a_vault() {
     view.win_game();
     let (mut guard, actions) = view.start_guard();
     assert_eq!((actions.len(), list_rejected_indexes(&actions)), (1, vec![1]));
-    assert_eq!((guard.sum_unsent_weights(), guard.count_unprotected_claims()), (0, 0));
+    assert_eq!((sum_unsent_weights(&guard), guard.count_unprotected_claims()), (0, 0));
 
     view.vault_indexes.insert(VaultIndex(2));
     view.simulation.ledger.mine_blocks(PARAMETERS.select_timeout);
@@ -215,7 +221,7 @@ fn a_claim_without_a_vault_is_kept_while_a_vault_could_still_settle() {
     view.simulation.ledger.mine_blocks(PARAMETERS.select_timeout);
     let open_counts = guards.map(|mut guard| {
         guard.process_event(&view, Event::ViewChanged).unwrap();
-        guard.sum_unsent_weights()
+        sum_unsent_weights(&guard)
     });
     assert_eq!(open_counts, [1, 0]);
 }
@@ -246,6 +252,10 @@ impl TestView {
     }
 }
 
+fn sum_unsent_weights(guard: &ClaimantGuard) -> u8 {
+    guard.iterate_unsent_urgencies().map(|urgency| urgency.chain_length).sum()
+}
+
 /// Returns the index, deadline and weight of each Reject.
 fn list_urgencies(actions: &[Action]) -> Vec<(u32, u32, u8)> {
     let moves = actions.iter().flat_map(|action| match action {
@@ -272,7 +282,27 @@ fn padded_claims_go_by_deadline_and_then_length_and_are_sent_again_when_they_gro
     let deadline = view.confirm_paddings(0, 7) + timeout - 1;
     let actions = guard.process_event(&view, Event::ViewChanged).unwrap();
     assert_eq!(list_urgencies(&actions), [(1, deadline, 8)]);
-    assert_eq!(guard.sum_unsent_weights(), 0);
+    assert_eq!(sum_unsent_weights(&guard), 0);
+}
+
+#[test]
+fn reject_has_the_value_of_a_funded_vault_and_is_sent_again_once_that_is_known() {
+    let list_values = |actions: &[Action]| match actions {
+        [Action::SendRejects(moves)] => {
+            let rejects = moves.iter().filter(|it| matches!(it.kind, MoveKind::Reject(_)));
+            rejects.map(|it| it.value).collect()
+        }
+        _ => Vec::new(),
+    };
+    let mut view = TestView::new(&[1, 2]);
+    view.funded_amounts.insert(VaultIndex(1), Amount(1_000));
+    view.win_game();
+    let (mut guard, actions) = view.start_guard();
+    assert_eq!(list_values(&actions), [1_024, 1]);
+
+    view.funded_amounts.insert(VaultIndex(2), Amount(4_096));
+    view.simulation.ledger.mine_blocks(PARAMETERS.select_timeout);
+    assert_eq!(list_values(&guard.process_event(&view, Event::ViewChanged).unwrap()), [4_096]);
 }
 
 #[test]
@@ -282,7 +312,7 @@ fn claim_on_an_earlier_eras_vault_has_the_earlier_deadline_until_that_vault_is_s
     view.timelocks = RepayTimelocks::new(Era::Three, &parameters, VaultIndex(4));
     let padded_deadline = view.confirm_paddings(1, 7) + parameters.get_padded_claim_timeout() - 1;
     let (mut guard, _) = view.start_guard();
-    assert_eq!(guard.sum_unsent_weights(), 11);
+    assert_eq!(sum_unsent_weights(&guard), 11);
     view.vault_indexes.remove(&VaultIndex(3));
     view.win_game();
     let actions = guard.process_event(&view, Event::ViewChanged).unwrap();

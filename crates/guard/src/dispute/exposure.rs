@@ -5,9 +5,10 @@ use std::collections::HashMap;
 
 use tovana_bridge::presign::{Config, Proposal};
 use tovana_dispute::{ChainError, FinalizedChain};
+use tovana_ledger::{Queries, VaultStatus};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
-use tovana_protocol::{Vault, VaultIndex};
+use tovana_protocol::{Amount, Vault, VaultIndex};
 
 use super::monitor::NodeState;
 
@@ -54,9 +55,33 @@ impl Exposure {
         }
         Ok(false)
     }
+
+    /// Returns the amount of the vault of `index` once its deposit is final or has settled. It knows a
+    /// signed vault only after [`Self::has_vault`].
+    pub fn find_funded_amount(
+        &self,
+        node: &impl NodeState,
+        chain: &impl FinalizedChain,
+        index: VaultIndex,
+    ) -> Result<Option<Amount>, ChainError> {
+        if let Some(signed) = self.signed_vaults.get(&index)
+            && signed.is_funded(chain)?
+        {
+            return Ok(Some(signed.vault.amount));
+        }
+        let record = node.get_settled_view().ledger.get_vault(index).filter(|record| {
+            matches!(record.status, VaultStatus::Free | VaultStatus::Assigned { .. })
+        });
+        Ok(record.map(|record| record.vault.amount))
+    }
 }
 
 impl SignedVault {
+    fn is_funded(&self, chain: &impl FinalizedChain) -> Result<bool, ChainError> {
+        let Some(input) = self.deposit_inputs.first() else { return Ok(false) };
+        Ok(chain.find_spender(*input)?.is_some_and(|it| it.txid == self.vault.outpoint.txid))
+    }
+
     fn is_exposed(&self, chain: &impl FinalizedChain) -> Result<bool, ChainError> {
         for input in &self.deposit_inputs {
             if chain.find_spender(*input)?.is_some_and(|it| it.txid != self.vault.outpoint.txid) {

@@ -2,8 +2,9 @@
 
 use tokio::sync::Notify;
 use tokio::task;
-use tovana_broadcaster::{Broadcast, Class};
+use tovana_broadcaster::{Broadcast, Class, Weights};
 use tovana_circuit::{Statement, StrategyError};
+use tovana_dispute::guarding::ClaimantGuard;
 use tovana_dispute::setup::ChannelId;
 use tovana_dispute::{ChannelPhase, GameError, Move, Outcome};
 use tovana_ledger::Queries;
@@ -98,6 +99,11 @@ pub fn build_reject_broadcast(reject: Move) -> Broadcast {
     to_broadcast(Class::Reject, reject)
 }
 
+/// Adds the weights of the Rejects that `guard` has still to send.
+pub fn sum_unsent_weights(guard: &ClaimantGuard) -> Weights {
+    guard.iterate_unsent_urgencies().map(|it| Weights::new(it.chain_length, it.value)).sum()
+}
+
 /// A game decides every vault that its claimant signed, which may be all of them. The second term
 /// is for vaults that have yet to settle.
 pub fn build_move_broadcast(
@@ -111,11 +117,12 @@ pub fn build_move_broadcast(
 }
 
 fn to_broadcast(class: Class, next_move: Move) -> Broadcast {
-    let Move { transaction, anchor_vout, anchor_key, deadline, weight, .. } = next_move;
+    let Move { transaction, anchor_vout, anchor_key, deadline, weight, value, .. } = next_move;
     Broadcast::new(class, transaction)
         .with_anchor(anchor_vout, anchor_key)
         .with_deadline(deadline)
         .with_weight(weight)
+        .with_value(value)
 }
 
 #[cfg(test)]
@@ -139,6 +146,7 @@ mod tests {
             anchor_key: anchor_node.key,
             deadline: chain.get_height().add_blocks(30),
             weight: 1,
+            value: 1,
         })]);
         for _ in 0..30 {
             chain.bid_for_block(250_000);

@@ -50,13 +50,12 @@ pub async fn guard_claimant(
     };
     let (mut heights, mut settled_views) = (guard.base.subscribe(), guard.settlement.watch_view());
     let mut channel_changes = guard.channels.subscribe();
-    let mut event = None;
+    let (mut event, mut forecast) = (None, guard.broadcaster.start_forecast());
     loop {
         let was_synced = guard.base.is_synced();
         let result = driver.run_step(event.take().unwrap_or(Event::ViewChanged)).await;
         guard.channels.reject_failures.report_result(&guard.health, claim_tree.root, result);
-        let mut forecast = guard.broadcaster.start_forecast();
-        forecast.add_transactions(driver.monitor.sum_unsent_weights());
+        forecast.set_transactions(driver.monitor.sum_unsent_weights());
         tokio::select! {
             result = heights.changed() => result?,
             result = settled_views.changed() => result?,

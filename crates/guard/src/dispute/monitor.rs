@@ -8,21 +8,21 @@ use std::sync::Arc;
 use anyhow::ensure;
 use tovana_bridge::compute_claim_txid;
 use tovana_bridge::presign::Config;
-use tovana_broadcaster::Broadcast;
+use tovana_broadcaster::{Broadcast, Weights};
 use tovana_dispute::guarding::{Action, ClaimantGuard, Event, GuardedChannel, RejectTurn, View};
 use tovana_dispute::setup::ChannelId;
 use tovana_dispute::{FalseClaim, FinalizedChain, Inclusion, Rejecter, RepayTimelocks, Urgency};
 use tovana_keys::Keys;
 use tovana_protocol::base::Tag;
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
-use tovana_protocol::{BaseHeight, Genesis, Signature, Vault, VaultIndex};
+use tovana_protocol::{Amount, BaseHeight, Genesis, Signature, Vault, VaultIndex};
 use tovana_storage::Store;
 
 use super::Channels;
 use super::borrower::has_posted_bond;
 use super::chain_view::{BaseChain, ChainView};
 use super::exposure::Exposure;
-use super::games::build_reject_broadcast;
+use super::games::{build_reject_broadcast, sum_unsent_weights};
 use super::records::HeldChannel;
 use super::rejects::find_signature;
 use crate::NodeKind;
@@ -142,8 +142,8 @@ impl ClaimantMonitor {
     }
 
     /// Adds the weights of the Rejects that are still to be sent.
-    pub fn sum_unsent_weights(&self) -> usize {
-        self.machine.sum_unsent_weights()
+    pub fn sum_unsent_weights(&self) -> Weights {
+        sum_unsent_weights(&self.machine)
     }
 
     /// Fails while a vault is at risk for a reason that the node's operator must know.
@@ -238,6 +238,15 @@ impl<N: NodeState, B: BaseChain> View for NodeView<'_, N, B> {
         self.read_exposure(index).unwrap_or_else(|error| {
             tracing::warn!(%index, "cannot look up the vault of a false Claim: {error:#}");
             true
+        })
+    }
+
+    /// The Reject is sent whatever this returns, and the next review repeats a failed read.
+    fn find_funded_amount(&self, index: VaultIndex) -> Option<Amount> {
+        let amount = self.exposure.borrow().find_funded_amount(self.node, &self.chain, index);
+        amount.unwrap_or_else(|error| {
+            tracing::warn!(%index, "cannot read the amount of a falsely claimed vault: {error:#}");
+            None
         })
     }
 

@@ -50,7 +50,7 @@ pub fn build_ledger() -> Ledger {
 
 /// Returns the urgency of a Claim at `height` whose Repay needs no Padding.
 pub fn compute_urgency(height: BaseHeight) -> Urgency {
-    Urgency { repay_height: Some(height.add_blocks(PARAMETERS.claim_timeout)), chain_length: 1 }
+    Urgency { repay_height: Some(height.add_blocks(PARAMETERS.claim_timeout)), ..Urgency::LOWEST }
 }
 
 pub fn sign_repay(claim: &FalseClaim) -> bitcoin::Transaction {

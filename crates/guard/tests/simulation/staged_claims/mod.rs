@@ -3,6 +3,7 @@
 //! The base ledger, the transactions, the claimant guards and the fee machine are real. The games
 //! are not played: each Forfeit is at its latest height, and the watcher is then away once more.
 //! Every window is divided by the schedule's `divisor`, which keeps their proportions.
+//! `TOVANA_WINDOW_DIVISOR=1` runs each of them at full size, with a million transactions or more.
 
 mod operators;
 mod watcher;
@@ -44,6 +45,11 @@ struct Outcome {
     min_margin_blocks: i64,
     outbidding_cost: u64,
     watcher_fees: u64,
+}
+
+fn get_divisor(default: u32) -> u32 {
+    let Ok(text) = std::env::var("TOVANA_WINDOW_DIVISOR") else { return default };
+    text.parse().expect("TOVANA_WINDOW_DIVISOR is a positive integer")
 }
 
 fn build_parameters(divisor: u32) -> Parameters {
@@ -138,30 +144,29 @@ fn check_margin(divisor: u32, staged_lengths: RangeInclusive<u8>) {
 
 #[test]
 fn chains_of_every_length_are_rejected_with_500_blocks_to_spare() {
-    check_margin(20, 1..=7);
+    check_margin(get_divisor(20), 1..=7);
 }
 
 #[test]
-#[ignore = "files a million transactions"]
-fn chains_of_every_length_are_rejected_with_500_blocks_to_spare_at_full_size() {
-    check_margin(1, 1..=7);
-}
-
-#[test]
-#[ignore = "files half a million transactions"]
-fn chains_of_each_single_length_are_rejected_with_500_blocks_to_spare() {
-    (1..=7).for_each(|length| check_margin(20, length..=length));
+#[ignore = "a benchmark with half a million transactions"]
+fn measure_margins_for_chains_of_each_single_length() {
+    (1..=7).for_each(|length| check_margin(get_divisor(20), length..=length));
 }
 
 /// In era 2 a shorter attack also succeeds, once its backlog outlasts the timeout. So that cost is
-/// an upper bound.
+/// an upper bound. The 17 blocks in which bids double do not shrink with the windows, so a divisor
+/// above 10 understates era 3's cost. The broadcaster's tests compare the ceilings at full size.
 #[test]
-#[ignore = "files half a million transactions"]
-fn outbidding_until_the_first_repay_costs_no_less_than_in_era_2() {
+#[ignore = "a benchmark with half a million transactions"]
+fn measure_outbidding_costs_in_eras_2_and_3() {
     let [era_3_cost, era_2_cost] =
         [(Era::Three, 8..=8), (Era::Two, 1..=1)].map(|(era, staged_lengths)| {
-            let outcome =
-                run_schedule(Schedule { era, divisor: 10, staged_lengths, bought_blocks: None });
+            let outcome = run_schedule(Schedule {
+                era,
+                divisor: get_divisor(10),
+                staged_lengths,
+                bought_blocks: None,
+            });
             assert!(outcome.min_margin_blocks <= 0, "the attack failed: {outcome:?}");
             outcome.outbidding_cost
         });

@@ -2,6 +2,7 @@
 
 use tovana_base::MAX_REORG_DEPTH;
 use tovana_bridge::Reject;
+use tovana_broadcaster::Weights;
 use tovana_broadcaster::machine::{ChainView as _, Event as FeeEvent};
 use tovana_broadcaster::testing::chain::Chain;
 use tovana_broadcaster::testing::node::Node;
@@ -10,11 +11,11 @@ use tovana_dispute::setup::ChannelId;
 use tovana_dispute::{
     ChainError, FalseClaim, FinalizedChain, Inclusion, Rejecter, RepayTimelocks, Urgency,
 };
-use tovana_guard::dispute::build_reject_broadcast;
+use tovana_guard::dispute::{build_reject_broadcast, sum_unsent_weights};
 use tovana_keys::{BaseKey, ToBitcoin, ToProtocol};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::{ClaimTree, FanOutTree, VERDICT_VOUT};
-use tovana_protocol::{BaseHeight, Digest, Era, Parameters, Signature, VaultIndex};
+use tovana_protocol::{Amount, BaseHeight, Digest, Era, Parameters, Signature, VaultIndex};
 
 use super::operators::FiledClaim;
 
@@ -85,7 +86,7 @@ impl Watcher {
             });
             self.judged_count += 1;
         }
-        let mut unsent_weight = 0;
+        let mut unsent_weights = Weights::default();
         for ((claimant, guard, events), claims) in self.guards.iter_mut().zip(judged_claims) {
             let view =
                 GuardView { chain, claimant: *claimant, forfeit_height: self.forfeit_height };
@@ -96,9 +97,9 @@ impl Watcher {
                         .submit_broadcasts(moves.into_iter().map(build_reject_broadcast).collect());
                 }
             }
-            unsent_weight += guard.sum_unsent_weights() as u64;
+            unsent_weights += sum_unsent_weights(guard);
         }
-        self.node.events.push(FeeEvent::Forecast(unsent_weight));
+        self.node.events.push(FeeEvent::Forecast(unsent_weights));
     }
 }
 
@@ -145,6 +146,10 @@ impl View for GuardView<'_> {
 
     fn is_exposed(&self, _: VaultIndex) -> bool {
         true
+    }
+
+    fn find_funded_amount(&self, _: VaultIndex) -> Option<Amount> {
+        Some(Parameters::default().max_vault_amount)
     }
 
     fn find_reject_signature(&self, tree: &FanOutTree, index: VaultIndex) -> Option<Signature> {

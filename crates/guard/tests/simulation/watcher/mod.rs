@@ -162,9 +162,8 @@ impl Process {
                 }
             }
         }
-        let claim_count: usize =
-            self.monitors.values().map(ClaimantMonitor::sum_unsent_weights).sum();
-        broadcaster.events.push(FeeEvent::Forecast(claim_count as u64));
+        let weights = self.monitors.values().map(ClaimantMonitor::sum_unsent_weights).sum();
+        broadcaster.events.push(FeeEvent::Forecast(weights));
     }
 
     fn take_moves(&mut self, network: &Network) -> Vec<(ChannelId, Move)> {
