@@ -55,8 +55,8 @@ impl LabelKeeper {
     pub fn start(guard: &Guard, channel: ChannelId, wakeup: Arc<Notify>) -> Self {
         let events = Arc::new(Events { queue: parking_lot::Mutex::default(), wakeup });
         let mut tasks = JoinSet::new();
-        if answers_before_finality(guard) {
-            tasks.spawn(load_labels(guard.clone(), channel, events.clone()));
+        tasks.spawn(load_labels(guard.clone(), channel, events.clone()));
+        if stores_labels_on_peers(guard) {
             // A stale disk looks like a current one, so every start asks every peer.
             for peer in guard.peers.list_addresses() {
                 tasks.spawn(fetch_labels(guard.clone(), peer, channel, events.clone()));
@@ -71,7 +71,7 @@ impl LabelKeeper {
         let blocks = self.guard.base.list_unfinalized_blocks();
         let requests =
             self.tracker.observe_blocks(challenger, &ChainView::new(&self.guard), &blocks);
-        for request in requests.into_iter().filter(|_| answers_before_finality(&self.guard)) {
+        for request in requests {
             self.tasks.spawn(replicate_labels(self.guard.clone(), request, self.events.clone()));
         }
         let events = std::mem::take(&mut *self.events.queue.lock());
@@ -86,8 +86,9 @@ impl LabelKeeper {
     }
 }
 
-/// Every operator may play at once, and each would send every Assert's labels to all the others.
-fn answers_before_finality(guard: &Guard) -> bool {
+/// No peer has an operator's channel, so a lost disk ends its game with or without the labels. No
+/// vault relies on that game, and all operators together would store each stage 1,560 times.
+fn stores_labels_on_peers(guard: &Guard) -> bool {
     guard.kind == NodeKind::Watcher
 }
 
@@ -125,6 +126,9 @@ async fn replicate_labels(guard: Guard, request: StoreLabels, events: Arc<Events
         Ok(request) => request,
         Err(error) => return tracing::warn!("a Select waits for finality: {error:#}"),
     };
+    if !stores_labels_on_peers(&guard) {
+        return events.push(Event::Stored(request.labels.stage));
+    }
     // The head's committee may be that of a fork, with one member.
     let committee = guard.settlement.get_view().ledger.get_committee();
     let call = |operator| guard.peers.call(operator, &request, CALL_TIMEOUT);

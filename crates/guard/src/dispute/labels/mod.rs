@@ -2,8 +2,8 @@
 //! first confirmation.
 //!
 //! After such an answer, the labels are the only defence against a reorg that replaces the Assert.
-//! So they go to the challenger's disk, its mirror and a quorum of operators first. If any of
-//! them fails, the answer waits for finality. See `journal/early-select.md`.
+//! So they first go to the challenger's disk and its mirror, and a watcher's also to a quorum of
+//! operators. If any of them fails, the answer waits for finality. See `journal/early-select.md`.
 
 mod holder;
 mod keeper;
