@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use tovana_client::Network;
-use tovana_dispute::{Outcome, Transcript};
+use tovana_dispute::{Inclusion, Outcome, Transcript};
 use tovana_guard::dispute::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
 use tovana_guard::settlement::DEFAULT_MAX_REPLAY_BLOCKS;
 use tovana_node::genesis::BALANCES_FILE_NAME;
@@ -101,22 +101,16 @@ fn print_event(output: &OutputQueue, event: BorrowerEvent, printed_count: &mut u
             ));
         }
         BorrowerEvent::ChannelBorrowed => print_progress("Verified the borrowed channel".into()),
-        BorrowerEvent::GameAdvanced(transcript) => {
-            let lines = describe_moves(&transcript);
+        BorrowerEvent::GameAdvanced { transcript, reject } => {
+            let lines = describe_moves(&transcript, reject);
             lines.iter().skip(*printed_count).cloned().for_each(print_progress);
             *printed_count = lines.len();
-        }
-        BorrowerEvent::ClaimRejected(reject) => {
-            print_progress(format!(
-                "block {}: Reject {} defeated the Claim",
-                reject.height, reject.txid
-            ));
         }
     }
 }
 
 /// In chain order, so a later transcript only adds lines at the end.
-fn describe_moves(transcript: &Transcript) -> Vec<String> {
+fn describe_moves(transcript: &Transcript, reject: Option<Inclusion>) -> Vec<String> {
     let mut moves = vec![(transcript.challenge, "Challenge".to_owned())];
     for round in &transcript.rounds {
         moves.push((round.assert, format!("Assert {}", round.stage.get_name())));
@@ -127,6 +121,27 @@ fn describe_moves(transcript: &Transcript) -> Vec<String> {
         Outcome::Dismissed(dismiss) => (dismiss, "Dismiss".to_owned()),
         Outcome::Forfeited(forfeit) => (forfeit, "Forfeit".to_owned()),
     }));
+    moves.extend(reject.map(|it| (it, format!("Reject {} defeated the Claim", it.txid))));
     moves.sort_by_key(|(inclusion, _)| inclusion.height);
     moves.iter().map(|(inclusion, name)| format!("block {}: {name}", inclusion.height)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_protocol::BaseHeight;
+
+    use super::*;
+
+    #[test]
+    fn reject_of_another_challenger_is_listed_before_a_later_forfeit() {
+        let [challenge, reject, forfeit] =
+            [1, 2, 3].map(|height| Inclusion { txid: Txid([0; 32]), height: BaseHeight(height) });
+        let outcome = Some(Outcome::Forfeited(forfeit));
+        let transcript = Transcript { challenge, rounds: Vec::new(), disprove: None, outcome };
+        let reject_line = format!("block 2: Reject {} defeated the Claim", reject.txid);
+        assert_eq!(
+            describe_moves(&transcript, Some(reject)),
+            ["block 1: Challenge", &reject_line, "block 3: Forfeit"]
+        );
+    }
 }

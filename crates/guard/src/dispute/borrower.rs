@@ -61,9 +61,11 @@ pub enum BorrowerEvent {
         txid: Txid,
     },
     ChannelBorrowed,
-    /// The finalized game has changed.
-    GameAdvanced(Transcript),
-    ClaimRejected(Inclusion),
+    /// The finalized game has changed. Another challenger's `reject` can precede its end.
+    GameAdvanced {
+        transcript: Transcript,
+        reject: Option<Inclusion>,
+    },
 }
 
 /// Returns once the Claim's connector is spent by a Reject. With no `lender`, it asks each
@@ -331,17 +333,23 @@ async fn follow_game(
         );
         let transcript =
             challenge.map(|challenge| Transcript::read(&chain, challenge)).transpose()?;
-        if let Some(transcript) = transcript.filter(|latest| Some(latest) != reported.as_ref()) {
-            report(BorrowerEvent::GameAdvanced(reported.insert(transcript).clone()));
+        let outcome = transcript.as_ref().and_then(|game| game.outcome);
+        let spender = chain.find_spender(connector)?;
+        let reject = match spender {
+            Some(it) if it.height < claim.read_repay_height(guard, claim_txid)? => Some(it),
+            _ => None,
+        };
+        let progress = transcript.map(|transcript| (transcript, reject));
+        if let Some(progress) = progress.filter(|latest| Some(latest) != reported.as_ref()) {
+            let (transcript, reject) = reported.insert(progress).clone();
+            report(BorrowerEvent::GameAdvanced { transcript, reject });
         }
         // The game is played to its end even if another challenger's Reject comes first, because
         // a Dismiss would cost the bond.
-        match (reported.as_ref().and_then(|game| game.outcome), chain.find_spender(connector)?) {
+        match (outcome, spender) {
             (Some(Outcome::Dismissed(_)), _) => bail!("the claimant dismissed the challenge"),
-            (Some(_), Some(spender)) => {
-                let repay_height = claim.read_repay_height(guard, claim_txid)?;
-                ensure!(spender.height < repay_height, "the Claim was not rejected in time");
-                report(BorrowerEvent::ClaimRejected(spender));
+            (Some(_), Some(_)) => {
+                ensure!(reject.is_some(), "the Claim was not rejected in time");
                 return Ok(());
             }
             _ => heights.changed().await?,
