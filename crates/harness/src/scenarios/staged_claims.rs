@@ -69,6 +69,11 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
         margin >= Some(MIN_MARGIN_BLOCKS),
         format_args!("a Reject had {margin:?} blocks to spare; expected {MIN_MARGIN_BLOCKS}"),
     );
+    let margin = report.min_timeout_margin_blocks;
+    report.require(
+        margin >= Some(0),
+        format_args!("an honest move had {margin:?} blocks to spare; expected at least 0"),
+    );
     Ok(report)
 }
 
