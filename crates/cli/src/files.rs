@@ -20,11 +20,10 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     })
 }
 
-/// Removes only the line ending, because any other character may be part of the passphrase.
+/// Removes only the byte order mark and the line ending, because any other character may be part of
+/// the passphrase.
 pub fn read_passphrase_file(path: &Path) -> anyhow::Result<String> {
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_end_matches(['\r', '\n']).to_owned())
+    parse_file(path, |text| Ok(text.trim_end_matches(['\r', '\n']).to_owned()))
 }
 
 /// Skips the byte order mark that Windows editors add.

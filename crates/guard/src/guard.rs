@@ -77,7 +77,11 @@ impl Config {
             self.kind == NodeKind::Operator || self.drain_limit.is_none(),
             "drain_limit is set, but a watcher drains no vault; remove the option"
         );
-        check_program(&self.network.genesis, &self.data_directory)?;
+        let database = Database::open_copy(&self.data_directory.join(DATABASE_FILE_NAME));
+        if let Some(database) = &database {
+            check_owner(self, self.network.genesis.compute_network_id(), database)?;
+        }
+        check_stored_program(&self.network.genesis, database)?;
         check_upgraded_parameters(&self.network.genesis)?;
         self.mirror_directory.iter().try_for_each(|path| check_separate(path, &self.data_directory))
     }
@@ -86,8 +90,12 @@ impl Config {
 /// Checks that this binary has the program of the last era that `genesis` or the node's
 /// `data_directory` records. It writes nothing, so the previous release can still open a refused one.
 pub fn check_program(genesis: &Genesis, data_directory: &Path) -> anyhow::Result<()> {
+    check_stored_program(genesis, Database::open_copy(&data_directory.join(DATABASE_FILE_NAME)))
+}
+
+fn check_stored_program(genesis: &Genesis, database: Option<Database>) -> anyhow::Result<()> {
     let mut genesis = genesis.clone();
-    if let Some(database) = Database::open_copy(&data_directory.join(DATABASE_FILE_NAME)) {
+    if let Some(database) = database {
         apply_stored_era(&mut genesis, &database)?;
     }
     Ok(tovana_prover::find_network_program(&genesis).map(drop)?)
@@ -248,21 +256,23 @@ impl AsRef<Peers> for Guard {
     }
 }
 
-/// Refuses a data directory of another node or network, whose votes and labels are not ours.
 fn open_database(config: &Config, network_id: NetworkId) -> anyhow::Result<Database> {
-    let directory = config.data_directory.display();
     let database = Database::open_or_reset(&config.data_directory.join(DATABASE_FILE_NAME))?;
-    let owner = (network_id, config.keys.get_address());
-    match database.get(OWNER, &())? {
-        None => database.put(OWNER, &(), &owner)?,
-        Some(stored) => anyhow::ensure!(
-            stored == owner,
-            "data directory {directory} belongs to node {} of network {}, not node {} of network {}",
-            stored.1,
-            stored.0,
-            owner.1,
-            owner.0,
-        ),
+    check_owner(config, network_id, &database)?;
+    if database.get(OWNER, &())?.is_none() {
+        database.put(OWNER, &(), &(network_id, config.keys.get_address()))?;
     }
     Ok(database)
+}
+
+/// Refuses a data directory of another node or network, whose votes and labels are not ours.
+fn check_owner(config: &Config, network_id: NetworkId, database: &Database) -> anyhow::Result<()> {
+    let Some((stored_id, stored_address)) = database.get(OWNER, &())? else { return Ok(()) };
+    let (directory, address) = (config.data_directory.display(), config.keys.get_address());
+    anyhow::ensure!(
+        (stored_id, stored_address) == (network_id, address),
+        "data directory {directory} belongs to node {stored_address} of network {stored_id}, not \
+         node {address} of network {network_id}"
+    );
+    Ok(())
 }

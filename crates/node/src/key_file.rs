@@ -43,14 +43,17 @@ pub fn read_seed(path: &Path) -> anyhow::Result<[u8; 32]> {
     Ok(read_secret_file::<KeyFile>(path)?.seed)
 }
 
-/// Parses a TOML file that only its owner and its group may read. Container platforms mount a secret
-/// under root, and grant it to the process through a group.
+/// Parses a TOML file that only its owner and its group may access. Container platforms mount a secret
+/// under root, and grant it to the process through a group, on a writable volume with mode 660.
 pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let name = path.display();
     let text =
         std::fs::read_to_string(path).with_context(|| format!("cannot read key file {name}"))?;
     let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
-    ensure!(mode & 0o037 == 0, "key file {name} has mode {mode:o}; run `chmod 600 {name}`");
+    ensure!(
+        mode & 0o007 == 0,
+        "key file {name} has mode {mode:o}; run `chmod 600 {name}`, or mount it with mode 440"
+    );
     // The parser's full message quotes the offending line, which may be the seed.
     toml::from_str(&text)
         .map_err(|error| anyhow::anyhow!("key file {name} is malformed: {}", error.message()))

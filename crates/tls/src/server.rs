@@ -29,8 +29,11 @@ pub struct PublicCertificate(Arc<CertifiedKey>);
 impl PublicCertificate {
     pub fn load(path: &Path) -> Result<Self, CertificateFileError> {
         let read_file = || -> Result<_, Cause> {
-            let chain = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
-            let key = PrivateKeyDer::from_pem_file(path)?;
+            // The library would take a byte order mark for text, and skip the first section.
+            let bytes = std::fs::read(path)?;
+            let pem = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+            let chain = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+            let key = PrivateKeyDer::from_pem_slice(pem)?;
             Ok(Self(CertifiedKey::from_der(chain, key, &default_provider())?.into()))
         };
         read_file().map_err(|source| CertificateFileError { path: path.into(), source })

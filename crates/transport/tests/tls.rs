@@ -82,6 +82,13 @@ async fn public_certificate_serves_browsers_and_members_do_not_depend_on_it() {
 }
 
 #[test]
+fn file_with_a_byte_order_mark_and_crlf_is_read() {
+    let issued = rcgen::generate_simple_self_signed([]).unwrap();
+    let text = issued.cert.pem() + &issued.signing_key.serialize_pem();
+    load_certificate(format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+}
+
+#[test]
 fn file_without_a_matching_key_is_refused() {
     let [first, second] = [(); 2].map(|()| rcgen::generate_simple_self_signed([]).unwrap());
     let (chain, other_key) = (first.cert.pem(), second.signing_key.serialize_pem());

@@ -1,11 +1,12 @@
 //! `tovana operator` and `tovana watcher`.
 
-use std::net::SocketAddr;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, access, statvfs};
 use serde::Deserialize;
 use tovana_archive::Location;
 use tovana_client::Network;
@@ -131,6 +132,12 @@ pub async fn run(
     if arguments.check {
         config.validate()?;
         check_directories(&config)?;
+        let addresses = [
+            ("listen", Some(config.api_listen)),
+            ("p2p_listen", config.p2p_listen),
+            ("admin_listen", config.admin_listen),
+        ];
+        check_listen_hosts(&addresses, |address| UdpSocket::bind(address).map(drop))?;
         return print_result(format!("The config of {} is valid.", config.keys.get_address()));
     }
     process::ignore_hangups()?;
@@ -244,6 +251,11 @@ fn check_role(config: &Config) -> anyhow::Result<()> {
 /// Is stricter than a start, which a failed mirror must not prevent.
 fn check_directories(config: &Config) -> anyhow::Result<()> {
     let data_directory = std::path::absolute(&config.data_directory)?;
+    ensure!(
+        data_directory.exists() || !data_directory.iter().any(|name| name == "~"),
+        "data_dir is {}, but only a shell expands `~`; use an absolute path",
+        data_directory.display()
+    );
     // The node creates `data_dir`, but neither `mirror_dir` nor an archive's directory.
     let ancestor = data_directory.ancestors().find(|path| path.exists());
     let archives = config.archive.locations.iter().map(|location| match location {
@@ -257,10 +269,51 @@ fn check_directories(config: &Config) -> anyhow::Result<()> {
         access(path, Access::WRITE_OK | Access::EXEC_OK)
             .with_context(|| format!("{name}: cannot write to {}", path.display()))?;
     }
+    if let Some(volume) = ancestor.map(statvfs).transpose()? {
+        let volume_mib = volume.f_blocks.saturating_mul(volume.f_frsize) >> 20;
+        let reserve_mib = config.disk_reserve_bytes >> 20;
+        ensure!(
+            reserve_mib < volume_mib,
+            "disk_reserve_mib is {reserve_mib}; expected less than the {volume_mib} MiB of the \
+             volume of data_dir"
+        );
+    }
+    Ok(())
+}
+
+/// Binds each IP address with port 0, because a running node holds the configured ports.
+fn check_listen_hosts(
+    addresses: &[(&str, Option<SocketAddr>)],
+    bind_socket: impl Fn(SocketAddr) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    for (name, address) in addresses {
+        let Some(address) = *address else { continue };
+        let mut any_port = address;
+        any_port.set_port(0);
+        bind_socket(any_port).with_context(|| {
+            format!("{name} is {address}; expected an IP address of this machine, or 0.0.0.0")
+        })?;
+    }
     Ok(())
 }
 
 fn require_option<T>(value: Option<T>, name: &str) -> anyhow::Result<T> {
     let flag = name.replace('_', "-");
     value.with_context(|| format!("pass --{flag}, or set {name} in the --config file"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn listen_address_that_cannot_be_bound_is_named() {
+        let addresses = [("listen", None), ("p2p_listen", "127.0.0.1:7001".parse().ok())];
+        let refuse_socket = |address: SocketAddr| {
+            assert_eq!(address.port(), 0);
+            Err(io::ErrorKind::AddrNotAvailable.into())
+        };
+        let message = check_listen_hosts(&addresses, refuse_socket).unwrap_err().to_string();
+        assert!(message.starts_with("p2p_listen is 127.0.0.1:7001; expected"), "{message}");
+    }
 }

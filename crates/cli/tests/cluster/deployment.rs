@@ -147,6 +147,7 @@ async fn independent_parties_open_a_network_and_can_monitor_it() {
     let line = build_node_line(NodeId::Watcher(0), watcher);
     for (old, new, expected) in [
         ("--data-dir watcher-0", "--data-dir operator-0", "belongs to node"),
+        ("--data-dir watcher-0", "--data-dir operator-0 --check", "belongs to node"),
         ("watcher-0.key", "operator-0.key", "run `tovana operator`"),
     ] {
         shell.expect_error(&line.replace(old, new), expected).await;
@@ -183,6 +184,8 @@ async fn check_shipped_config(shell: &Shell<'_>) {
         ("--mirror-dir state/data/mirror", "is inside data_dir"),
         ("--data-dir base.key", "base.key is not a directory"),
         ("--disk-reserve-mib 1", "disk_reserve_mib is 1; expected at least 32"),
+        ("--disk-reserve-mib 4000000000", "MiB of the volume of data_dir"),
+        ("--data-dir ~/data", "only a shell expands"),
         ("--network absent.toml", "absent.toml"),
         ("--admin-listen 127.0.0.1:8080", "expected different ports"),
         ("--drain-limit 5", "a watcher drains no vault"),
@@ -198,11 +201,17 @@ async fn check_shipped_config(shell: &Shell<'_>) {
         shell.expect_error(&line.replace("node.toml", "tuned.toml"), expected).await;
     }
     // The nodes later start from these files, as an editor and a container platform leave them.
-    for name in ["node.toml", "operator-0.key", "base.key", "genesis/network.toml"] {
+    for (name, mode) in [
+        ("node.toml", 0o440),
+        ("operator-0.key", 0o660),
+        ("watcher-0.key", 0o440),
+        ("base.key", 0o440),
+        ("genesis/network.toml", 0o440),
+    ] {
         let path = shell.0.join(name);
         let text = std::fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
         std::fs::write(&path, format!("\u{feff}{text}")).unwrap();
-        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o440)).unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(mode)).unwrap();
     }
     shell.read_output("operator --check --config node.toml --key-file operator-0.key").await;
     assert!(!shell.0.join("state").exists());
@@ -213,7 +222,7 @@ async fn encrypt_watcher_key(shell: &Shell<'_>) {
     let read_key_file = || std::fs::read_to_string(shell.0.join("watcher-0.key")).unwrap();
     let seed = read_key_file().parse::<toml::Table>().unwrap()["seed"].as_str().unwrap().to_owned();
     let addresses = shell.read_output("key show watcher-0.key").await;
-    for (name, text) in [("empty", "\n"), ("first", "first\n"), ("second", "second\r\n")] {
+    for (name, text) in [("empty", "\n"), ("first", "first\n"), ("second", "\u{feff}second\r\n")] {
         std::fs::write(shell.0.join(name), text).unwrap();
     }
     let encrypt = "key encrypt watcher-0.key --passphrase-file";

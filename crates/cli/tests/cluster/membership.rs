@@ -58,8 +58,10 @@ async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
     let build_url = |node| format!("--url {}", devnet.get_api_url(node));
     let p2p_address = devnet.get_listen_addresses(operator).p2p;
     let join = format!("join {} --p2p-address {p2p_address}", build_url(operator));
-    wait_for_output(&devnet, operator, &join, &format!("send {STAKE} to tov1")).await;
     wait_for_output(&devnet, operator, &join, "No seat is vacant: 1 of the operators").await;
+    wait_for_output(&devnet, operator, &join, "nothing was locked; pass --yes").await;
+    let join = join + " --yes";
+    wait_for_output(&devnet, operator, &join, &format!("send {STAKE} to tov1")).await;
 
     let keys = devnet.config.get_accounts().derive_account_keys(0);
     let mut wallet = Wallet::new(Client::new(devnet.network.clone())?, keys);

@@ -4,6 +4,7 @@ mod repeats;
 mod report;
 mod send;
 
+use std::io::IsTerminal as _;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -45,7 +46,7 @@ enum Command {
         /// Files from `approve`. For a cosigning watcher, and in era 2 for an operator.
         #[arg(long, value_name = "FILE", num_args = 1..)]
         approvals: Vec<PathBuf>,
-        /// Do not ask for confirmation at a terminal if no seat is vacant.
+        /// Lock the stake even if no seat is vacant.
         #[arg(long, short)]
         yes: bool,
     },
@@ -160,7 +161,14 @@ fn confirm_queueing(status: &MembershipStatus, is_confirmed: bool) -> anyhow::Re
          and earns nothing meanwhile, and for certificate_lifetime after `member leave`.",
         status.missing_seat_count
     );
-    if is_confirmed { Ok(()) } else { confirm_on_terminal("Lock the stake and wait?") }
+    if is_confirmed {
+        return Ok(());
+    }
+    anyhow::ensure!(
+        std::io::stdin().is_terminal(),
+        "nothing was locked; pass --yes to wait for a seat"
+    );
+    confirm_on_terminal("Lock the stake and wait?")
 }
 
 impl From<EndpointArguments> for Endpoint {

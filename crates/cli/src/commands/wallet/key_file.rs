@@ -69,13 +69,16 @@ impl KeyFile {
         tweak_key(self.base_key).filter(|_| self.has_descriptor_address).unwrap_or(self.base_key)
     }
 
-    /// Older key files are encrypted under the passphrase as it was typed, so each form is tried.
+    /// Older key files are encrypted under the passphrase as it was typed, or with the byte order mark
+    /// of its file, so each form is tried.
     pub fn decrypt_seed(&self, passphrase: &str) -> anyhow::Result<[u8; 32]> {
         let normalized: String = passphrase.nfkd().collect();
         let mut others = BTreeSet::from([
             passphrase.to_owned(),
             passphrase.nfc().collect(),
             passphrase.nfd().collect(),
+            format!("\u{feff}{passphrase}"),
+            format!("\u{feff}{normalized}"),
         ]);
         others.remove(&normalized);
         let try_form = |result: anyhow::Result<_>, form: &String| {
@@ -122,6 +125,12 @@ mod tests {
             key_file.encrypted_seed = cipher.encrypt(&key_file.nonce.into(), &[7; 32][..]).unwrap();
             assert_eq!(key_file.decrypt_seed(typed).unwrap(), [7; 32]);
         }
+    }
+
+    #[test]
+    fn passphrase_opens_an_older_file_that_included_a_byte_order_mark() {
+        let key_file = KeyFile::encrypt_seed([7; 32], "\u{feff}secret").unwrap();
+        assert_eq!(key_file.decrypt_seed("secret").unwrap(), [7; 32]);
     }
 
     #[test]
