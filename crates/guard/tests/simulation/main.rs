@@ -40,6 +40,8 @@ fn run_schedule(mut random: Random, coverage: &Coverage) -> bitcoin::BlockHash {
             adversary.play_turn(&mut network, &mut watcher);
             checker.check_blocks(&network, adversary.get_targets(), coverage);
         }
+        let has_value = watcher.process.as_ref().is_some_and(|it| it.has_sent_valued_reject);
+        coverage.record_case_if(has_value, "Reject with the amount of a funded vault");
         checker.check_end(&network, &watcher, &adversary);
         network.chain.get_tip().block.hash
     })
@@ -54,6 +56,7 @@ fn no_vault_or_game_is_lost_and_fees_stay_bounded() {
         "Disprove",
         "flood of Claims",
         "staged chain",
+        "Reject with the amount of a funded vault",
         "fork of the head",
         "withdrawn bid",
         "bought block",

@@ -53,6 +53,7 @@ pub struct Process {
     /// The open request for Reject signatures of each channel.
     pub fetches: BTreeMap<ChannelId, (Arc<HeldChannel>, Vec<VaultIndex>)>,
     pub fetch_answers: BTreeMap<ClaimTree, Event>,
+    pub has_sent_valued_reject: bool,
     signer: Signer,
     opener: Opener,
     monitors: BTreeMap<ClaimTree, ClaimantMonitor>,
@@ -130,8 +131,18 @@ impl Process {
         let stores = Stores::open(network, disks)?;
         let reservation = stores.graphs.get_highest_reservation();
         let signer = Signer::new(network.config.clone(), stores.keys.clone(), reservation);
-        let (fetches, fetch_answers, opener, monitors, games) = Default::default();
-        Ok(Self { stores, fetches, fetch_answers, signer, opener, monitors, games })
+        let (fetches, fetch_answers, has_sent_valued_reject, opener, monitors, games) =
+            Default::default();
+        Ok(Self {
+            stores,
+            fetches,
+            fetch_answers,
+            has_sent_valued_reject,
+            signer,
+            opener,
+            monitors,
+            games,
+        })
     }
 
     fn run_monitors(&mut self, network: &Network, broadcaster: &mut Node) {
@@ -155,7 +166,10 @@ impl Process {
                             self.games.insert(held.channel.id, game);
                         }
                     }
-                    MonitorAction::Broadcast(rejects) => broadcaster.submit_broadcasts(rejects),
+                    MonitorAction::Broadcast(rejects) => {
+                        self.has_sent_valued_reject |= rejects.iter().any(|it| it.value > 1);
+                        broadcaster.submit_broadcasts(rejects);
+                    }
                     MonitorAction::FetchSignatures(held, indexes) => {
                         self.fetches.insert(held.channel.id, (held, indexes));
                     }
