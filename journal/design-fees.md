@@ -21,7 +21,7 @@ of such bids leads to the same bid again.
 | Class | First bid | After a missed block | Most in one block |
 |---|---|---|---|
 | Move | Above twice the market rate, and at least 1,024 | Doubles | Half of all coins |
-| Reject | The market rate | Doubles, if outbid | Half of its share, divided among all pending Rejects [by weight](padded-claims.md) |
+| Reject | The market rate | Doubles, if outbid | Half of its share, divided among all pending Rejects [by chain length and by amount](padded-claims.md#bidding-by-value) |
 | Exit | The market rate | Up to 25% more if outbid; after a tie, only every 4th block | Half of its share |
 | Routine | The market rate | As Exit | 1/64 of its share |
 

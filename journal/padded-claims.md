@@ -25,7 +25,7 @@ leaf ─► Claim ─┬─ claim connector ────────────
 | Presigning | The form is that of the node's era. For a sweep it is that of the era in the plan that the signer has joined. |
 | Deadline of a Reject | The earliest height at which any Repay of that index could be valid: 4,320 blocks after Padding 7, or, for an index of an earlier era whose vault is still exposed, 13,685 after the Claim. Otherwise there is none yet. |
 | Order of Rejects | By deadline, and then longest chain first. A Claim with no deadline is rejected too. The watcher reads each chain again every 30 blocks, and submits the Reject again when the chain has grown. |
-| Fees | Half of the Rejects' share is divided among all pending and forecast Rejects, in proportion to their confirmed chain lengths. |
+| Fees | Half of the Rejects' share is divided among all pending and forecast Rejects, in proportion to their confirmed chain lengths, and [to their vaults' amounts](#bidding-by-value). |
 | Floor | From 30,000 pending slots on, an urgent Reject bids at least twice the last rate that was outbid, halved every 32 blocks, and at most a quarter of its ceiling. |
 | Standing watcher | It also rejects a complete Claim on an index with no known vault, because the registration can come after the timeout. |
 | Claimant | It waits at most 120 blocks after its Redeem for a signer that has a lasting fault. |
@@ -76,6 +76,54 @@ left it only its bid reserve, `k` is 1.5 × 10^9, and the cheapest attack with s
 The reserve is therefore now a whole vault, which makes the computed price 1.1 × 10^10: just above the largest vault, and near what era 2 cost with the old reserve. A watcher needs 3 vaults of capital in place of 2⅓.
 With scattered indexes, such a watcher can still be outbid for less than a vault, in either era.
 
+## What a successful attack gains
+
+A model that did not write the larger reserve reviewed it. The code keeps the reserve from exits, data posts and payments as intended, but its reason was wrong: it compared the price with **one** vault.
+An attacker that buys every block keeps out every Reject, so it takes all the vaults that it has claimed. More Claims thus lower the price and raise the gain at once.
+
+With `C` coins, `N` Claims, `s` slots for each Reject and a margin of `B` blocks, the attack costs 150 `B` `C` / (`s` `N`), and the stakes. `s` is 9/8, or 4 with a private tree node and unshared fee children.
+Private middle nodes make it 6, but a claimant has only 1,024 of them. `B` is 1,080 in era 3 and 10,445 in era 2, after two absences and a replay. A watcher that never left has about 2,500 in era 3.
+
+| Vaults claimed, against `C` = 10^10 | Gain | Stakes lost | Fees in era 3 | Fees in era 2, computed |
+|---|---|---|---|---|
+| 100 full ones | 10^12 | 1 | 8.1 × 10^12 | 7.8 × 10^13 |
+| 800 full ones | 8 × 10^12 | 1 | **1.8 × 10^12** | 1.7 × 10^13 |
+| 121,500 of 10^6, scattered | 1.2 × 10^11 | 1 | **3.3 × 10^9** | **3.2 × 10^10** |
+| 3.3 million Claims on those, dense | The same | 27 | No time to file them | **5.4 × 10^9** |
+| One full one, and 121,500 of 10^4, scattered: before | 1.1 × 10^10 | 1 | **3.3 × 10^9** | 3.2 × 10^10 |
+| The same, bidding by value | The same | 1 | 4.0 × 10^14 | 3.9 × 10^15 |
+
+The era 3 figures are the real fee machine's price of one block, times `B` (`broadcaster/tests/schedules/outbidding.rs`). The first row is below the formula's 1.4 × 10^13, because a backlog that fits in one block is priced at two slots each.
+Bold rows are profitable. The cheapest attack on 121,500 small vaults costs 4.3 × 10^9 with its stake in era 3, and 3.3 × 10^10 in era 2. **So outbidding is cheaper in era 3, and only the timeout could change that.**
+
+**No bidding policy closes the second and third rows.** An attacker that bids `R` for every slot loses only the Rejects for which the watcher pays more, which are at most `C` / (`s` `R`). That holds for random or hidden bids too.
+With `R` a small multiple of `C` / (`s` `N`), it keeps most of the vaults. The attack is unprofitable only while `C` ≥ `s` `N` `V` / (150 `B`), where `V` is the claimed total.
+
+| Option | Verdict |
+|---|---|
+| Derive the bid reserve from that bound | At 121,500 scattered vaults it is three times their total. The watcher would never pay an exit. |
+| Hold back exits only while false Claims are open | The attacker drains the watcher with exits first. |
+| Bid the whole share, not half | It doubles the price, and leaves nothing for the moves of a later game. |
+| Pay for tree nodes only through their Rejects | At most 4 slots become 3. |
+| Spend only on Claims with a vault | It already does. |
+| Return the reserve to a third of a vault | The price of every row is proportional to it, so it stays. |
+| **Bid by value** | It closes the fifth row, which was the only one that needs no large number of valuable vaults. |
+
+## Bidding by value
+
+Each Reject has its vault's amount, rounded up to a power of two, because only equal bids share a fee child. Only a funded vault counts: a faulty coordinator can have any amount signed or registered for free.
+
+| Rule | What happens without it |
+|---|---|
+| Half of the fees is divided by chain length times amount. | 121,500 vaults of the minimum amount make a full vault's bid as low as theirs. |
+| The other half stays divided by chain length alone. | A few large vaults make thousands of small ones almost free to outbid. Now each keeps at least half of its earlier bid. |
+| After a block that outbids a Reject, half of the slots go to the highest values. | The queue offers only the earliest deadlines, so outbidding those at their low ceiling keeps the large vault's Reject from ever being offered. |
+| The other half of the slots still goes by deadline. | A rising market would starve the small vaults with the earliest deadlines, with no attacker. |
+| A Reject takes the coins of one with a lower value. | A watcher with few coins has them all in the small vaults' fee children. |
+
+With equal amounts nothing changes: the simulation below, divided by 20, has the same Claims and margin as before.
+The review also found that the guard withdrew its forecast of unsent Rejects whenever it processed a block, which is when the broadcaster computes its bids. The forecast now lasts.
+
 ## Measurements
 
 The simulation `staged_claims` has the real base ledger, transactions, claimant guards and fee machine. The 40 operators stage chains until the Forfeit, complete the longest ones in
@@ -86,6 +134,11 @@ the second absence, and buy the 400 blocks after the watcher's return. It plays 
 | Default | 1 to 7 | 207,036 | 116,886 | 679 blocks, after the 400 bought ones |
 | Divided by 20 | 1 to 7 | 10,386 | 6,119 | 33, which is 660 |
 | Divided by 20 | Each of 1 to 7 alone | 41,420 to 7,184 | 2,102 to 7,198 | 33 each |
+
+The first row and the comparison of costs are benchmarks: `TOVANA_WINDOW_DIVISOR=1 cargo test -p tovana-guard --test simulation staged_claims -- --include-ignored --nocapture` runs all at full size.
+We tried the comparison in CI with windows divided by 40. It took 100,000 Claims, and era 3 came out cheaper, at 8.1 × 10^8 against 1.2 × 10^9: the 17 blocks in which bids double do not shrink, and the margin was then 27.
+
+The scenario `staged-claims` once reported a Challenge 15 blocks late. Its watcher is away for all of `challenge_window`, and the checker still used era 1's deadline. The later timeouts allow twice that, for the absence and the replay.
 
 With 4 operators, default windows and 200 ms blocks, a vault whose signer had been down for a minute was repaid within 4,436 blocks of its Redeem, after an upgrade from era 2 and after a renewal.
 If the signer was killed just before the Redeem, it took 4,501. The 30 failed probes that make an absence lasting take 30 s, which is 150 such blocks, and half a real one.
