@@ -9,9 +9,10 @@ use std::time::Duration;
 use bitcoin::{Amount, Transaction, TxOut, Txid};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::task::AbortOnDropHandle;
 use tovana_base_client::MAX_REORG_DEPTH;
 use tovana_chain::{
-    BaseKey, Follower, FundedTransaction, FundingError, StoreError, TaskGuard, run_blocking,
+    BaseKey, Follower, FundedTransaction, FundingError, StoreError, run_blocking, spawn_critical_task,
 };
 
 use crate::driver::{Driver, Request};
@@ -48,7 +49,7 @@ pub struct Broadcaster {
     shared: Arc<Shared>,
     /// Only the node's own services send requests, and each is moved into the machine's state.
     requests: mpsc::UnboundedSender<Request>,
-    _task: Arc<TaskGuard>,
+    _task: Arc<AbortOnDropHandle<()>>,
 }
 
 impl Broadcaster {
@@ -70,7 +71,7 @@ impl Broadcaster {
         }
         let (requests, receiver) = mpsc::unbounded_channel();
         let driver = Driver::new(Arc::clone(&shared), broadcasts);
-        let task = Arc::new(TaskGuard::spawn(driver.run(machine, receiver)));
+        let task = Arc::new(spawn_critical_task(driver.run(machine, receiver)));
         Ok(Self { shared, requests, _task: task })
     }
 

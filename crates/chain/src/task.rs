@@ -4,23 +4,13 @@ use std::panic::AssertUnwindSafe;
 use std::process::abort;
 
 use futures::{FutureExt as _, TryFutureExt as _};
-use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
 
-/// Aborts its task when it is dropped.
-pub struct TaskGuard(JoinHandle<()>);
-
-impl TaskGuard {
-    /// A panic of `task` aborts the process. A node that carried on would look healthy, and never
-    /// see a Claim or send a move again.
-    pub fn spawn(task: impl Future<Output = ()> + Send + 'static) -> Self {
-        Self(tokio::spawn(AssertUnwindSafe(task).catch_unwind().unwrap_or_else(|_| abort())))
-    }
-}
-
-impl Drop for TaskGuard {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
+/// Spawns `task`, whose panic aborts the process. A node that continued without the task would
+/// report itself as healthy, but would never detect a Claim or send a move again.
+pub fn spawn_critical_task(task: impl Future<Output = ()> + Send + 'static) -> AbortOnDropHandle<()> {
+    let task = AssertUnwindSafe(task).catch_unwind().unwrap_or_else(|_| abort());
+    AbortOnDropHandle::new(tokio::spawn(task))
 }
 
 /// Runs `work` on a blocking thread, and propagates its panic.

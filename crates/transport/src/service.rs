@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use backon::{BackoffBuilder as _, ExponentialBuilder};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::task::JoinSet;
@@ -12,8 +13,8 @@ use tokio::time::Instant;
 
 use crate::Metrics;
 
-const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
+const RESTART_BACKOFF: ExponentialBuilder = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50)).with_max_delay(MAX_RESTART_DELAY).without_max_times();
 
 type Task<C> = Arc<dyn Fn(C) -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync>;
 
@@ -81,7 +82,7 @@ impl<C: Clone + Send + Sync + 'static> Service<C> {
 /// Runs `task` until it returns `Ok`.
 async fn supervise_task<C: Clone>(name: &'static str, task: Task<C>, context: C, metrics: Metrics) {
     let restart_count = metrics.get_restart_counter(name);
-    let mut delay = MIN_RESTART_DELAY;
+    let mut delays = RESTART_BACKOFF.build();
     loop {
         let start = Instant::now();
         match AssertUnwindSafe(task(context.clone())).catch_unwind().await {
@@ -93,9 +94,8 @@ async fn supervise_task<C: Clone>(name: &'static str, task: Task<C>, context: C,
         }
         restart_count.inc();
         if start.elapsed() > MAX_RESTART_DELAY {
-            delay = MIN_RESTART_DELAY;
+            delays = RESTART_BACKOFF.build();
         }
-        tokio::time::sleep(delay).await;
-        delay = (delay * 2).min(MAX_RESTART_DELAY);
+        tokio::time::sleep(delays.next().unwrap_or(MAX_RESTART_DELAY)).await;
     }
 }

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
 use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 use tovana_protocol::base::{self, OutputKey, TransactionPosition};
 use tovana_protocol::{BaseHeight, Genesis};
 
@@ -27,7 +28,7 @@ pub use self::halt::HALT_EVIDENCE_FILE;
 pub use self::progress::FollowerStatus;
 use self::state::State;
 use self::view::BlockLocation;
-use crate::task::{TaskGuard, run_blocking};
+use crate::task::{spawn_critical_task, run_blocking};
 use crate::{BaseClient, StoreError, ToBitcoin};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +41,7 @@ pub struct Heights {
 #[derive(Clone)]
 pub struct Follower {
     state: Arc<State>,
-    _task: Arc<TaskGuard>,
+    _task: Arc<AbortOnDropHandle<()>>,
 }
 
 impl Follower {
@@ -86,7 +87,7 @@ impl Follower {
             move || State::open(client, genesis_hash, finality_key, directory, keeps_witnesses);
         let state = Arc::new(run_blocking(open).await?);
         let stored_heights = state.view.read().get_heights();
-        let task = TaskGuard::spawn(Arc::clone(&state).run());
+        let task = spawn_critical_task(Arc::clone(&state).run());
         let follower = Self { state, _task: Arc::new(task) };
         if stored_heights.is_none() {
             tokio::select! {

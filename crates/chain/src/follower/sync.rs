@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{BackoffBuilder as _, ExponentialBuilder};
 use tovana_base_client::MAX_REORG_DEPTH;
 use tovana_base_client::stream::Frame;
 use tovana_protocol::BaseHeight;
@@ -12,10 +13,10 @@ use super::{BaseBlock, FinalBlock};
 use crate::task::run_blocking;
 use crate::{ClientError, StoreError};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new().with_min_delay(Duration::from_millis(20)).with_max_delay(MAX_RETRY_DELAY).without_max_times();
 
-/// The index moves to disk once it has both.
+/// The in-memory index moves to disk once it has `MIN_INDEXED_ROWS` and `MIN_INDEXED_BLOCKS`.
 pub(super) const MIN_INDEXED_ROWS: usize = 50_000;
 const MIN_INDEXED_BLOCKS: u32 = 16;
 
@@ -72,11 +73,11 @@ impl State {
 
     /// Reconnects after any error but one of the store.
     async fn follow_streams(self: &Arc<Self>) -> StoreError {
-        let mut delay = MIN_RETRY_DELAY;
+        let mut delays = RETRY_BACKOFF.build();
         loop {
             let Err(error) = self.follow_stream().await;
             if self.progress.record_disconnection() {
-                delay = MIN_RETRY_DELAY;
+                delays = RETRY_BACKOFF.build();
             }
             let error = match error {
                 SyncError::Disconnected(_) | SyncError::RolledBack(_) => {
@@ -87,11 +88,11 @@ impl State {
             if let SyncError::Store(error) = error {
                 return error;
             }
+            let delay = delays.next().unwrap_or(MAX_RETRY_DELAY);
             if delay < MAX_RETRY_DELAY || !matches!(error, SyncError::Client(_)) {
                 tracing::warn!(%error, "base block stream failed; reconnecting");
             }
             tokio::time::sleep(delay).await;
-            delay = MAX_RETRY_DELAY.min(delay * 2);
         }
     }
 

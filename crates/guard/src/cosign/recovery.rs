@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use axum::Router;
+use backon::{BackoffBuilder as _, ExponentialBuilder};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -26,6 +27,7 @@ use tovana_dispute::FinalizedChain as _;
 use tovana_ledger::Queries;
 use tovana_protocol::{Address, BaseHeight, Era, Vault, VaultIndex};
 use tovana_state::Tree;
+use tovana_transport::run_blocking;
 
 use super::build_config;
 use super::environment::get_roster;
@@ -35,12 +37,12 @@ use crate::health::Duty;
 use crate::peer::PeerRequest;
 use crate::registry::is_disk_stale;
 use crate::{Guard, NodeKind};
-use tovana_transport::run_blocking;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(20);
+const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new().with_min_delay(MIN_RETRY_DELAY).with_max_delay(MAX_RETRY_DELAY).without_max_times();
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct GetHighestReservation;
@@ -79,7 +81,7 @@ async fn write_reservation(guard: &Guard, reservation: Reservation) -> anyhow::R
 
 pub(super) async fn start_signer(guard: Guard) -> anyhow::Result<()> {
     guard.base.wait_until_synced().await;
-    // An earlier attempt may have failed for want of the mirror, which may know a higher index.
+    // An earlier attempt may have failed without the mirror, which may have a higher index.
     run_blocking(&guard, |guard| Ok(guard.graphs.reload()?)).await?;
     match guard.kind {
         NodeKind::Operator => guard.side_chain.wait_until_synced().await,
@@ -114,10 +116,11 @@ async fn check_watcher_disk(guard: &Guard) -> anyhow::Result<()> {
 /// Needs no quorum, so a watcher recovers from another with all operators gone. It never ends,
 /// because a vault may be registered, or seen by this replica, long after it was signed.
 pub(super) async fn scan_for_missing_graphs(guard: Guard) -> anyhow::Result<()> {
-    let mut interval = MIN_RETRY_DELAY;
+    let mut intervals = RETRY_BACKOFF.with_max_delay(MAX_SCAN_INTERVAL).build();
     let mut restores = guard.store.subscribe_to_restores();
     restores.mark_changed();
     loop {
+        let interval = intervals.next().unwrap_or(MAX_SCAN_INTERVAL);
         if timeout(interval, restores.changed()).await.is_ok() {
             sleep(MIN_RETRY_DELAY).await;
             run_blocking(&guard, |guard| Ok(guard.graphs.reload()?)).await?;
@@ -126,7 +129,6 @@ pub(super) async fn scan_for_missing_graphs(guard: Guard) -> anyhow::Result<()> 
         guard.base.wait_until_synced().await;
         recover_graphs(&guard).await?;
         run_blocking(&guard, |guard| Ok(guard.graphs.repair_reservation()?)).await?;
-        interval = (interval * 2).min(MAX_SCAN_INTERVAL);
     }
 }
 
@@ -136,7 +138,7 @@ async fn recover_highest_reservation(guard: &Guard) -> anyhow::Result<Option<Res
     let (config, own_address) = (build_config(guard), guard.keys.get_address());
     let mut highest = read_highest_reservation(guard).await?;
     let mut answered = BTreeSet::from([own_address]);
-    let mut delay = MIN_RETRY_DELAY;
+    let mut delays = RETRY_BACKOFF.build();
     loop {
         let mut calls: FuturesUnordered<_> = (guard.peers.list_addresses().into_iter())
             .filter(|peer| !answered.contains(peer))
@@ -158,8 +160,7 @@ async fn recover_highest_reservation(guard: &Guard) -> anyhow::Result<Option<Res
         if has_enough_answers(guard, &answered) {
             break;
         }
-        sleep(delay).await;
-        delay = (delay * 2).min(MAX_RETRY_DELAY);
+        sleep(delays.next().unwrap_or(MAX_RETRY_DELAY)).await;
     }
     if let Some(highest) = &highest {
         write_reservation(guard, highest.clone()).await?;

@@ -4,10 +4,11 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::time::Duration;
 
+use backon::{BackoffBuilder as _, ExponentialBuilder};
 use tokio::task::{self, AbortHandle, JoinSet};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new().with_min_delay(Duration::from_millis(100)).with_max_delay(MAX_RETRY_DELAY).without_max_times();
 
 /// At most one task for each key. A task that fails or panics may be started again, and never
 /// affects another. Dropping the set stops them all.
@@ -68,8 +69,9 @@ pub async fn retry_with_backoff<T, F: Future<Output = anyhow::Result<T>>>(
     name: &str,
     attempt: impl Fn() -> F,
 ) -> T {
-    let mut delay = MIN_RETRY_DELAY;
+    let mut delays = RETRY_BACKOFF.build();
     loop {
+        let delay = delays.next().unwrap_or(MAX_RETRY_DELAY);
         match attempt().await {
             Ok(value) => return value,
             Err(error) if delay < MAX_RETRY_DELAY / 2 || delay == MAX_RETRY_DELAY => {
@@ -78,7 +80,6 @@ pub async fn retry_with_backoff<T, F: Future<Output = anyhow::Result<T>>>(
             Err(error) => tracing::warn!("{name} keeps failing: {error:#}"),
         }
         tokio::time::sleep(delay).await;
-        delay = (delay * 2).min(MAX_RETRY_DELAY);
     }
 }
 
