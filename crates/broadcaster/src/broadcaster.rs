@@ -12,7 +12,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 use tovana_base_client::MAX_REORG_DEPTH;
 use tovana_chain::{
-    BaseKey, Follower, FundedTransaction, FundingError, StoreError, run_blocking, spawn_critical_task,
+    BaseKey, Follower, FundedTransaction, FundingError, StoreError, run_blocking,
+    spawn_critical_task,
 };
 
 use crate::driver::{Driver, Request};

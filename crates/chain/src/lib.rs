@@ -11,7 +11,7 @@ mod task;
 pub use database::{is_corruption, remove_directory, rotate_full_memtable};
 pub use error::StoreError;
 pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, HALT_EVIDENCE_FILE, Heights};
-pub use task::{spawn_critical_task, run_blocking};
+pub use task::{run_blocking, spawn_critical_task};
 pub use tovana_base_client::{
     BaseClient, ClientError, Coin, FeeMarket, FundedTransaction, FundingError, RejectReason,
     Rejection, ScriptHistory, Spend, fund_transaction, wallet,

@@ -8,7 +8,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Spawns `task`, whose panic aborts the process. A node that continued without the task would
 /// report itself as healthy, but would never detect a Claim or send a move again.
-pub fn spawn_critical_task(task: impl Future<Output = ()> + Send + 'static) -> AbortOnDropHandle<()> {
+pub fn spawn_critical_task(
+    task: impl Future<Output = ()> + Send + 'static,
+) -> AbortOnDropHandle<()> {
     let task = AssertUnwindSafe(task).catch_unwind().unwrap_or_else(|_| abort());
     AbortOnDropHandle::new(tokio::spawn(task))
 }

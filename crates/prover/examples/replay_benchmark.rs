@@ -4,9 +4,6 @@
 //!
 //! The parallel replay has one interval for each 10 minutes, so it takes 80 to use 32 cores.
 
-#[path = "../tests/settlement/archive.rs"]
-mod archive;
-
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Instant;
@@ -20,13 +17,12 @@ use tovana_protocol::{
     Action, Address, Amount, BaseHeight, ERA_1_PROGRAM_ROOT, Era, MAX_SEGMENT_OPERATIONS,
     Operation, Segment, SignedAction, encode,
 };
+use tovana_prover::testing::TestArchive;
 use tovana_prover::{
     ColdStores, HeightResult, History, Interval, Prover, State, run_on_own_threads,
 };
 use tovana_state::{Store, Tree};
 use tovana_storage::FileSystem;
-
-use crate::archive::TestArchive;
 
 const ACCOUNT_COUNT: u64 = 2_000_000;
 const CHECKPOINT_MINUTES: u64 = 10;

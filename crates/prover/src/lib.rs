@@ -20,6 +20,8 @@ mod results;
 mod snapshots;
 mod state;
 mod state_cache;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod thread_pool;
 
 pub use archive::{Archive, ArchivedSegment, BlockOutline};

@@ -21,6 +21,8 @@ mod metering;
 mod records;
 mod settlement;
 mod source;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod verdicts;
 
 pub use cursor::{Cursor, StateHeader};

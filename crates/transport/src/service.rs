@@ -14,7 +14,10 @@ use tokio::time::Instant;
 use crate::Metrics;
 
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
-const RESTART_BACKOFF: ExponentialBuilder = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50)).with_max_delay(MAX_RESTART_DELAY).without_max_times();
+const RESTART_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(50))
+    .with_max_delay(MAX_RESTART_DELAY)
+    .without_max_times();
 
 type Task<C> = Arc<dyn Fn(C) -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync>;
 

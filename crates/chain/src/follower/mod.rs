@@ -28,7 +28,7 @@ pub use self::halt::HALT_EVIDENCE_FILE;
 pub use self::progress::FollowerStatus;
 use self::state::State;
 use self::view::BlockLocation;
-use crate::task::{spawn_critical_task, run_blocking};
+use crate::task::{run_blocking, spawn_critical_task};
 use crate::{BaseClient, StoreError, ToBitcoin};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,7 +14,10 @@ use crate::task::run_blocking;
 use crate::{ClientError, StoreError};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new().with_min_delay(Duration::from_millis(20)).with_max_delay(MAX_RETRY_DELAY).without_max_times();
+const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(20))
+    .with_max_delay(MAX_RETRY_DELAY)
+    .without_max_times();
 
 /// The in-memory index moves to disk once it has `MIN_INDEXED_ROWS` and `MIN_INDEXED_BLOCKS`.
 pub(super) const MIN_INDEXED_ROWS: usize = 50_000;

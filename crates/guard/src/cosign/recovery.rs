@@ -42,7 +42,10 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(20);
-const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new().with_min_delay(MIN_RETRY_DELAY).with_max_delay(MAX_RETRY_DELAY).without_max_times();
+const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(MIN_RETRY_DELAY)
+    .with_max_delay(MAX_RETRY_DELAY)
+    .without_max_times();
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct GetHighestReservation;

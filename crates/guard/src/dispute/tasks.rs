@@ -8,7 +8,10 @@ use backon::{BackoffBuilder as _, ExponentialBuilder};
 use tokio::task::{self, AbortHandle, JoinSet};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
-const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new().with_min_delay(Duration::from_millis(100)).with_max_delay(MAX_RETRY_DELAY).without_max_times();
+const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(100))
+    .with_max_delay(MAX_RETRY_DELAY)
+    .without_max_times();
 
 /// At most one task for each key. A task that fails or panics may be started again, and never
 /// affects another. Dropping the set stops them all.

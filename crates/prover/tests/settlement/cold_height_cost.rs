@@ -129,7 +129,7 @@ fn print_the_duration_of_the_worst_heights_with_cold_records() {
         network.settle_log();
         let mut fixture = Fixture::new(&network);
         // A guard verifies the signatures when it downloads a checkpoint.
-        fixture.archive = crate::archive::TestArchive::new(&network, true).into();
+        fixture.archive = tovana_prover::testing::TestArchive::new(&network, true).into();
         for (state_name, before) in [("new", &new), ("aged", &aged)] {
             clear_page_cache(directory.path());
             let (started, start_cpu_seconds) = (Instant::now(), read_cpu_seconds());

@@ -9,10 +9,10 @@ use tovana_circuit::Trace;
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::game::compute_verdict_key;
 use tovana_protocol::{BaseHeight, Digest, Era};
+use tovana_prover::testing::TestArchive;
 use tovana_prover::{History, Prover};
 use tovana_storage::{Disk, FailureRates, MemoryDisk};
 
-use crate::archive::TestArchive;
 use crate::fixture::Fixture;
 use crate::replay::settle_chain;
 use crate::stories::*;

@@ -10,14 +10,13 @@ use tovana_ledger::write_genesis_state;
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::{abi, wrap_block, wrap_state};
 use tovana_protocol::{BaseHeight, Digest, Era};
+use tovana_prover::testing::TestArchive;
 use tovana_prover::{
     Archive, ColdStores, History, Position, State, collect_step_preimages, get_era_program,
 };
 use tovana_state::Tree;
 use tovana_storage::MemoryDisk;
 use tovana_vm::Machine;
-
-use crate::archive::TestArchive;
 
 /// A key under which no verdict is recorded, so that the game never ends.
 pub const UNUSED_KEY: Digest = Digest([7; 32]);

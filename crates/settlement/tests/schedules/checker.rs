@@ -10,12 +10,12 @@ use tovana_protocol::base::{OutPoint, Tag, Transaction};
 use tovana_protocol::game::{Verdict, compute_verdict_key};
 use tovana_protocol::{Address, Amount, BaseHeight, Digest, Era, VaultIndex};
 use tovana_settlement::Records;
+use tovana_settlement::testing::settle_height;
 use tovana_simulation::Coverage;
 use tovana_state::Tree;
 
 use crate::quorum::{LedgerVersion, Operators};
 use crate::schedule_model::ScheduleModel;
-use crate::source::settle_height;
 use crate::world::{OPERATOR_COUNT, World};
 
 /// Forced imports clear 64 blocks a height, and the backlog is at most 4 inclusion timeouts.

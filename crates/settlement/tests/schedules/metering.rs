@@ -6,10 +6,9 @@ use tovana_ledger::testkit::{TestNetwork, compare_eras};
 use tovana_ledger::{Queries, schedule, write_genesis_state};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Amount, BaseHeight, Era, MAX_OPERATION_BYTES, Parameters, Segment};
+use tovana_settlement::testing::{settle_height, trace_height};
 use tovana_settlement::{Records, Settlement};
 use tovana_state::Tree;
-
-use crate::source::{settle_height, trace_height};
 
 const WINDOW: u32 = 20;
 

@@ -3,6 +3,4 @@
 mod attempt;
 mod counterexamples;
 mod schedules;
-#[path = "../../../settlement/tests/schedules/source.rs"]
-mod source;
 mod world;

@@ -15,10 +15,9 @@ use tovana_protocol::{
     VaultIndex, decode,
 };
 use tovana_settlement::Settlement;
+use tovana_settlement::testing::settle_height;
 use tovana_state::Tree;
 use tovana_upgrade::{Decision, Outcome, Participant, View};
-
-use crate::source::settle_height;
 
 pub const AMOUNT: Amount = Amount(1_000_000);
 /// The only member whose pause, abort and sweeps the invariants may rely on.

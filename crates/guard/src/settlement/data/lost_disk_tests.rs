@@ -3,9 +3,6 @@
 //! The files, the archive, settlement, the strategies and the guest are real. Time is not: a round
 //! lasts as long as the replays of all its moves would take at the scale of [`ARCHIVED_INTERVAL_SECONDS`].
 
-#[path = "../../../../prover/tests/settlement/archive.rs"]
-mod chain;
-
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,6 +16,7 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::write_genesis_state;
 use tovana_protocol::base::{FinalizedBlock, Transaction, TransactionPosition};
 use tovana_protocol::{Action, Address, Amount, BaseHeight, Era, Segment, VaultIndex, merkle};
+use tovana_prover::testing::TestArchive;
 use tovana_prover::{
     Archive, ArchivedSegment, BlockOutline, ColdStores, History, HistoryError, Prover, State,
     build_era_parameters,
@@ -27,7 +25,6 @@ use tovana_settlement::LogId;
 use tovana_state::Tree;
 use tovana_storage::{FileSystem, MemoryDisk, MirrorConfig, Scrubber, Store};
 
-use self::chain::TestArchive;
 use super::archiver::{Archiver, Progress};
 use super::{CheckpointData, VerifiedSegments};
 use crate::settlement::mirror::{mirror_snapshots, open_with_mirrored_snapshots};

@@ -7,11 +7,11 @@
 use rand::SeedableRng;
 use tovana_ledger::schedule;
 use tovana_protocol::{Digest, Domain, Era, Parameters};
+use tovana_settlement::testing::trace_height;
 use tovana_simulation::{Coverage, Random};
 
 use crate::conservation::{create_search_world, run_search};
 use crate::quorum::Operators;
-use crate::source::trace_height;
 use crate::world::World;
 use crate::{create_world, run_schedule};
 

@@ -1,12 +1,14 @@
 //! Serves settlement from a test network's blocks and log.
 
-use std::convert::Infallible;
+use alloc::vec::Vec;
+use core::convert::Infallible;
 
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{BlockHash, FinalizedBlock, Transaction, TransactionPosition};
 use tovana_protocol::{Segment, Signature};
-use tovana_settlement::{BlockRecord, LogId, SegmentOutline, Settlement, Source};
 use tovana_state::Tree;
+
+use crate::{BlockRecord, LogId, SegmentOutline, Settlement, Source};
 
 struct NetworkSource<'a>(&'a TestNetwork);
 

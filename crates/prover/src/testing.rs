@@ -7,8 +7,9 @@ use tovana_protocol::base::{
     BlockHash, FinalizedBlock, OutputKey, Transaction, TransactionPosition, hash_twice,
 };
 use tovana_protocol::{BaseHeight, Genesis, Segment, Signature, merkle};
-use tovana_prover::{Archive, ArchivedSegment, BlockOutline, HistoryError};
 use tovana_settlement::LogId;
+
+use crate::{Archive, ArchivedSegment, BlockOutline, HistoryError};
 
 pub struct TestArchive {
     has_valid_signatures: bool,
