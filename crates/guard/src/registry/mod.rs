@@ -5,8 +5,8 @@
 //! | `registry` | Retires after its notice, and announces and passes over silent watchers |
 //! | `attestation` | Attests to the checkpoints whose data it holds |
 
+mod admission;
 mod attestation;
-mod entrance;
 mod plan;
 mod statement;
 #[cfg(test)]
@@ -22,8 +22,8 @@ use tovana_ledger::{Queries, Rules, schedule};
 use tovana_protocol::registry::{Lease, RegistryTag, SettledCommittee};
 use tovana_protocol::{Amount, BaseHeight, EraParameters};
 
-use self::entrance::wait_for_finalized_view;
-pub use self::entrance::{
+use self::admission::wait_for_finalized_view;
+pub use self::admission::{
     acquire_lease, approve_admission, enter_as_cosigning, retire_without_seat,
 };
 use self::plan::{LeaseStep, MembershipStep, Planner, find_missing_predecessor};
