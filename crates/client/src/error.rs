@@ -29,7 +29,7 @@ pub enum NodeError {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// So many nodes refused that one of them is honest.
+    /// More nodes refused the request than may be faulty, so an honest node refused it.
     #[error(transparent)]
     Refused(ApiError),
     #[error("no node gave a valid answer in {:.1} s; last error: {last_error}", .elapsed.as_secs_f32())]

@@ -12,8 +12,8 @@ use crate::api::{CURSORS_PER_SEGMENT, CommitteeQuery, route};
 use crate::poll::Poll;
 use crate::{Client, ClientError, NodeClient, NodeError};
 
-/// It exceeds any unsettled tail: two days at 3,000 transfers a second are under 2^22 segments.
-/// Stored cursors depend on it, so it can never change.
+/// This count exceeds any unsettled tail of the log: two days at 3,000 transfers a second are under
+/// 2^22 segments. Stored cursors depend on the value, so it must never change.
 const SKIPPED_SEGMENTS: u64 = 1 << 26;
 
 /// The takeovers of a log, oldest first.

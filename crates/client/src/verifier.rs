@@ -229,7 +229,8 @@ impl Verifier {
     /// A retired committee can hide its last header, or sign one of its own time. Nodes prove
     /// everything under their newest header, so an older one than the settled state is refused.
     ///
-    /// One watcher's statement is enough, or a single liar could make wallets refuse every receipt.
+    /// One watcher's statement is enough. Otherwise a single faulty watcher could make wallets
+    /// refuse every receipt.
     fn check_settled_committee(&self, height: SideHeight) -> Result<(), VerificationError> {
         let statements = self.settled_committees.read().clone();
         if !statements.is_empty()

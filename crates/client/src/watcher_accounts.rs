@@ -1,8 +1,8 @@
 //! Reading an account for an exit, from watchers of which only one need be honest.
 //!
-//! Requiring agreement would let a liar stop every exit. An exit with a future nonce is worse: it
-//! can execute after the user has repeated it. So the nonce is the lowest that a watcher reports,
-//! raised only as far as receipts prove.
+//! Requiring agreement would let a faulty watcher stop every exit. An exit with a future nonce is
+//! worse: it can execute after the user has repeated it. So the nonce is the lowest that a watcher
+//! reports, raised only as far as receipts prove.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -84,7 +84,8 @@ impl Client {
         bounds.into_iter().flatten().max().unwrap_or(0)
     }
 
-    /// An exit of era 2 needs no particular nonce, so a liar with an earlier one excludes no answer.
+    /// An exit of era 2 needs no particular nonce, so a faulty watcher that reports an earlier
+    /// nonce excludes no answer.
     fn merge_accounts(
         &self,
         address: Address,

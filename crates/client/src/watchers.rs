@@ -53,8 +53,8 @@ impl From<SignerError> for UnsafeVault {
 
 pub(crate) struct Watchers {
     established: BTreeSet<Address>,
-    /// The watchers in the network file. One of them may be the only node that would reveal its
-    /// own approval, so it is required even if it does not answer.
+    /// The watchers in the network file. A listed watcher may be the only node that would reveal
+    /// its own approval, so it is required even while it does not answer.
     listed: BTreeSet<Address>,
     leavers: BTreeSet<Address>,
     /// When the nodes were last asked for the watchers' actions.

@@ -49,7 +49,7 @@ async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
         let tip = guard.base.get_tip_height();
         let next_height = tip.add_blocks(interval);
 
-        // The next renewal supersedes this one, so the handle ends with it.
+        // The handle is dropped at the end of the iteration, when the next renewal supersedes it.
         let _handle = match build_renewal(&guard, tip, last_lease) {
             Some((post, lease)) => {
                 let handle = confirm_post(&guard, Duty::Lease, post, next_height).await;

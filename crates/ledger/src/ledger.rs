@@ -46,7 +46,8 @@ pub(crate) enum Route {
     BaseTransaction,
 }
 
-/// Executes steps against a store. It holds only caches, so it may be dropped between any two.
+/// Executes steps against a store. A `Ledger` holds only caches, so it may be dropped between
+/// steps.
 pub struct Ledger<'a, S, H> {
     pub(crate) config: &'a Config,
     pub(crate) store: &'a mut S,

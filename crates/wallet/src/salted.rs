@@ -18,7 +18,8 @@ use crate::{
     Transport,
 };
 
-/// The number of nonces that one transfer may try. Past them it fails, so a lookup is bounded.
+/// The number of nonces that one transfer may try before it fails. This bounds the search for the
+/// transfer's receipt.
 const NONCE_WINDOW: u64 = 16;
 const MAX_ACCOUNT_AGE: Duration = Duration::from_secs(1);
 const CANCELLATION_REFERENCE: &str = "cancels the transfer with this salt";

@@ -119,7 +119,8 @@ impl State {
         });
         let heights = self.view.read().get_heights();
         if let Some(heights) = heights {
-            // Both change under one lock, so a service that wakes on either sees the other.
+            // The heights and the progress change under one lock, so a service that either change
+            // wakes reads both new values.
             self.heights.send_if_modified(|current| {
                 self.progress.record_heights(heights, is_at_tip);
                 std::mem::replace(current, heights) != heights

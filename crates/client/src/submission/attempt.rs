@@ -28,7 +28,7 @@ impl Attempt {
     ) -> Result<impl Stream<Item = Result<Vec<Resolution>, NodeError>>, NodeError> {
         // An operation whose receipt the client could not verify is not sent.
         let custody = client.build_custody_request().await?;
-        // An honest node answers each operation once, so this bounds what a liar can send.
+        // An honest node answers each operation once, so this bounds what a faulty node can send.
         let events = node.submit_batch_with_custody(body, Some(&custody)).take(requested.len() + 1);
         let attempt = Arc::new(Self { client, node, custody, requested });
         Ok(events.and_then(move |event| {

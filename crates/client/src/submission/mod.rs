@@ -33,8 +33,10 @@ const MAX_HEDGE_DOUBLINGS: u32 = 3;
 /// How long a node that is up to date may leave operations unanswered, in case it censors them.
 const MAX_HEDGE_DEFERRAL: Duration = Duration::from_millis(1_500);
 const DEFERRAL_STEP: Duration = Duration::from_millis(50);
-/// A full node holds the sender's earlier nonces, so it is asked again. It may lie, so another is
-/// asked after a few refusals, or after more while it answers this client's other requests.
+/// The number of `overloaded` answers after which a submission moves to another node. An overloaded
+/// node holds the sender's earlier nonces, so retrying there avoids a nonce gap. The answer may be
+/// false, so the retries are limited. The limit is higher for a node that answers this client's
+/// other requests.
 const MAX_OVERLOADS_AT_SILENT_NODE: u32 = 2;
 const MAX_OVERLOADS_AT_WORKING_NODE: u32 = 10;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);

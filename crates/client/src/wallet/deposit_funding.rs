@@ -169,7 +169,8 @@ impl<'a> Funding<'a> {
                 }
                 earlier_fee = earlier_fee.saturating_add(fee);
             }
-            // A payment has spent the change. Replacing it would undo it, so its change is used.
+            // A payment has spent the change. A conflicting fee child would evict that payment, so
+            // the search continues from the payment's own change.
             let mut vouts = (0..child.output.len() as u32).rev();
             match vouts.find_map(|vout| self.wallet.find_owned_output(&child, vout)) {
                 Some(next_change) => change = next_change,

@@ -91,7 +91,8 @@ impl Planner<'_> {
             if has_successor {
                 return Some(MembershipStep::Change(Change::Retire(address)));
             }
-            // Without a seat it renews no lease, so it must not be the survivor of a pass-over.
+            // A watcher without a seat renews no lease, so it must not pass over the other
+            // watchers.
             self.has_settled_seat(own_entry).then_some(())?;
         }
         if list_others().any(|entry| entry.is_overdue(parameters, height)) {

@@ -54,7 +54,8 @@ impl<'a> ClaimBatch<'a> {
             self.broadcasts.push(claim.with_anchor(CLAIM_ANCHOR_VOUT, key));
             return Some(());
         }
-        // A fee child would conflict with the first Padding, so that one's child pays for both.
+        // A fee child of the Claim would conflict with the first Padding, so the Padding's fee
+        // child pays for both transactions.
         self.broadcasts.push(claim);
         let paddings = sign_paddings(compute_claim_txid(&tree, index)?, &key);
         self.broadcasts.extend(paddings.take(padding_count.into()).map(|transaction| {

@@ -64,7 +64,7 @@ const EXPORT_REMEDY: &str =
 
 /// The state that the services of this module share.
 pub(crate) struct Upgrader {
-    /// Calls may hold it during a write, so async code must not lock it.
+    /// A blocking call may hold this lock during a disk write, so async code must not take it.
     participant: Mutex<Participant>,
     /// Lets only one call at a time take a thread to wait for `participant`.
     step_permit: Arc<Semaphore>,

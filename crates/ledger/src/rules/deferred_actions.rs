@@ -1,10 +1,14 @@
 //! Exits and logged payments that a forced import has reordered.
 //!
-//! The replicas executed them in order, so each had its funds and used its nonce. It may have a receipt,
-//! or an operator may have paid it. One can fund any other, so each import retries them in passes,
-//! until a pass completes none. The missing credit may be a refund, which needs a proof after the log
-//! has resumed. So the retries go on while an action fails, for `inclusion_timeout` and one more pass.
-//! An exit with no Payout counts too, because one may have been broadcast.
+//! The replicas executed these actions in the log's order, in which each was funded and used its
+//! nonce. A payment may therefore have a receipt, and an operator may have paid an exit. Any action
+//! can fund any other, so each import retries the queue in passes, until a pass completes no
+//! action.
+//!
+//! The missing credit may be a refund, whose proof is possible only after the log has resumed.
+//! While an action still fails, the retries therefore continue for `inclusion_timeout` blocks and
+//! one more pass. This includes an exit without a confirmed Payout, because an operator may have
+//! broadcast its Payout.
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;

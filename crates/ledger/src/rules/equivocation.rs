@@ -44,7 +44,8 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             staked_count += u32::from(is_in_committee || record.stake > Amount::ZERO);
             suspects.extend((record.status != MemberStatus::Slashed).then_some(entry));
         }
-        // Former operators count against all seats, or liars could lower the threshold by leaving.
+        // Former operators count against all seats. Otherwise faulty operators could lower the
+        // threshold by leaving.
         if 3 * committee_count < committee.get_operators().len()
             && 3 * staked_count < self.config.seat_count
         {

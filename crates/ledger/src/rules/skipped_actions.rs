@@ -39,7 +39,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         });
         require(is_allowed, "there was no takeover in the last inclusion_timeout blocks")?;
         let (key, nonce) = (get_account_key(&signed.sender), signed.nonce);
-        // It is free, so it must not create a record.
+        // A skipped action pays no fee, so it must not create an account record.
         require(self.store.contains(&key), "the sender has no account")?;
         let account = Account::read(self.store, &key);
         require(nonce == account.nonce, "nonce is not the account's next")?;

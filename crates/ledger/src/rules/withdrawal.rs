@@ -38,8 +38,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let use_key = (id.sender, withdrawal.connector.outpoint);
         let compute_copy_digest = || hash_request(&id.sender, withdrawal, payment);
         match CONNECTOR_USES.get(self.store, &use_key) {
-            // A forced import overtook this copy. It uses its nonce, so later receipts stay valid.
-            // It pays no fee, so there is only one.
+            // A forced import has executed the posted copy of this withdrawal. The logged copy only
+            // uses its nonce, so that later receipts stay valid. It pays no fee, so clearing
+            // `copy_digest` refuses any further copy.
             Some(ConnectorUse { nonce, copy_digest: Some(digest) })
                 if route == Route::Segment && digest == compute_copy_digest() =>
             {

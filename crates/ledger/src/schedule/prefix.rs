@@ -18,7 +18,7 @@ use super::{
     Availability, BlockContext, CheckpointRecord, LogPosition, ScheduleError, get_checkpoint,
 };
 
-/// Each tag adds one entry to the queue, so a larger number shrinks it.
+/// Each tag adds one entry to the queue, so removing more than one entry per tag shrinks the queue.
 const MAX_REMOVED_ENTRIES_PER_TAG: usize = 2;
 
 /// The records that one tag has written. They are obsolete once their checkpoint is not pending.

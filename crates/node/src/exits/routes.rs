@@ -33,7 +33,8 @@ pub(super) fn build_routes(context: Context, relay: Arc<Relay>) -> Router {
         .with_state((context, relay))
 }
 
-/// A wallet requests one long before it withdraws, and a new one has no balance, so anyone may ask.
+/// The route is open to any address, because a wallet requests a spare connector long before it
+/// withdraws, and a new wallet has no balance.
 async fn supply_spare_connector(
     State((context, relay)): ApiState,
     Json(request): Json<SpareConnectorRequest>,

@@ -50,7 +50,8 @@ const MAX_DECODED_BYTES: usize = 4 * MAX_MESSAGES_PER_VIEW * MAX_BLOCK_BYTES;
 /// A block of this size is decoded faster than two thread switches.
 const MAX_INLINE_BYTES: usize = 32 * 1024;
 const MAX_CONCURRENT_REBUILDS: usize = 4;
-/// A batch took a shorter path than the manifest that names it, so it is rarely later.
+/// The time to wait for a batch that a manifest names. The batch takes a shorter network path than
+/// the manifest, so it rarely arrives later.
 const BATCH_TIMEOUT: Duration = Duration::from_millis(40);
 /// A batch that is this late was withheld, and not delayed by load.
 const REPORT_DELAY: Duration = Duration::from_millis(500);

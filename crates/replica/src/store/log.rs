@@ -118,7 +118,7 @@ pub struct Log {
     /// Log root, segment count and index to the segment and its proof.
     forks: Keyspace,
     pub archive: Archive,
-    /// It grows before rows are deleted, so a reader that misses a row finds it here.
+    /// A chunk is added before its rows are deleted, so a reader that misses a row finds its chunk.
     pub(super) chunks: RwLock<Arc<ChunkTree>>,
     pub(super) continuity: Continuity,
     pub(super) extent: watch::Sender<Extent>,

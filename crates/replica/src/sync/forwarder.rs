@@ -18,7 +18,8 @@ use crate::{Peer, StoreError};
 const PEER_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 /// An upload goes on after its peer's turn, because a large one to a distant peer takes longer than that.
 const MAX_UNFINISHED_TURNS: usize = 8;
-/// Each operator keeps what it gets, so resending a whole backlog would multiply it.
+/// The most operations that are sent again to another operator. Each operator keeps what it
+/// receives, so resending a whole backlog would put a copy in every mempool.
 const MAX_RESENT_OPERATIONS: usize = 4_096;
 
 /// Submits this node's operations to one operator after another, until they execute.

@@ -39,7 +39,7 @@ pub(super) struct Reservation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
     Valid,
-    /// It is one of the last reservations, and would fill a gap if it reserved again.
+    /// The reservation is among the last ones, and would fill a nonce gap if it were made again.
     Behind,
     Evicted,
 }

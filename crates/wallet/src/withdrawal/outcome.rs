@@ -302,7 +302,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 }
 
-/// Whether several rows share one lock, so that another version of them may have taken it.
+/// Whether several rows share one lock, which another version of the same file may have taken.
 pub(super) fn is_file(record: &Record) -> bool {
     // A row that has executed in another version has the owner of that version.
     let get_key = |row| get_lock(row).map(|(key, _)| key);

@@ -30,10 +30,10 @@ const MAX_ROUND_LENGTH: usize = 64 * MAX_PAYOUT_LENGTH;
 pub(super) enum Source {
     /// The payer is certain to be credited, and pays at any base fee.
     Settled,
-    /// A final checkpoint has it, so no fork can drop it. It is paid within the cap, out of its fee
-    /// and the subsidy.
+    /// A final checkpoint covers the withdrawal, so no fork can drop it. Its Payout is paid within
+    /// the cap, out of the withdrawal's fee and the subsidy.
     Checkpointed,
-    /// Only the quorum's log has it. It is also paid only within [`Payer::instant_limit`].
+    /// Only the quorum's log has the withdrawal, so [`Payer::instant_limit`] applies too.
     Offered,
 }
 

@@ -1,4 +1,5 @@
-//! Processes that share one thread and one virtual clock. Outside them, the system's is used.
+//! Simulated processes that share one thread and one virtual clock. Code outside a simulated
+//! process uses the system clock.
 
 pub(super) mod facade;
 mod network;

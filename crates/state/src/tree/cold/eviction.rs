@@ -16,7 +16,8 @@ use crate::tree::merge::{Mode, Write};
 use crate::tree::prefix::Prefix;
 use crate::tree::{Tree, to_sort_key};
 
-/// An eviction scans all resident entries, so it waits for this fraction of them to be new.
+/// An eviction scans all resident entries, so it starts only once the new entries are at least the
+/// resident count divided by this value.
 const RESIDENT_COUNT_DIVISOR: u64 = 512;
 /// A replay holds this many times as many records as the head before it writes files of its own.
 const REPLAY_FACTOR: u64 = 64;
