@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds the guest from the sources, and prints the image's path and SHA-256. It never writes to
-# crates/prover/images, whose images are frozen: a new era copies this one there.
+# crates/prover/images, whose images are frozen: a new era copies this one there. With --lint,
+# it first runs rustfmt and Clippy.
 #
 # The image depends only on the sources, Cargo.lock and the compiler version. The build needs the
 # standard library's source: rustup's rust-src component, or else RUST_SRC_PATH set to the `library`
@@ -16,7 +17,7 @@ fail() {
     exit 1
 }
 
-(($# == 0)) || fail "unknown arguments '$*'; guest/build.sh takes none"
+[[ $* == "" || $* == --lint ]] || fail "unknown arguments '$*'; guest/build.sh takes only --lint"
 [[ $(rustc --version) == "rustc $RUST_VERSION "* ]] ||
     fail "the guest needs rustc $RUST_VERSION; found $(rustc --version)"
 library=${RUST_SRC_PATH:-$(rustc --print sysroot)/lib/rustlib/src/rust/library}
@@ -25,8 +26,14 @@ library=${RUST_SRC_PATH:-$(rustc --print sysroot)/lib/rustlib/src/rust/library}
 
 # Panics become traps with no message, so the image holds no path or line number.
 flags=(-Zunstable-options -Cpanic=immediate-abort -Clink-arg=-Tlink.ld)
-env RUSTC_BOOTSTRAP=1 RUSTC_WRAPPER="$PWD/rustc-wrapper.sh" RUSTFLAGS="${flags[*]}" \
-    __CARGO_TESTS_ONLY_SRC_ROOT="$library" \
-    cargo build --release --locked --target $TARGET --target-dir target -Zbuild-std=core,alloc
+export RUSTC_BOOTSTRAP=1 RUSTC_WRAPPER="$PWD/rustc-wrapper.sh" RUSTFLAGS="${flags[*]}"
+export __CARGO_TESTS_ONLY_SRC_ROOT="$library"
+options=(--release --locked --target "$TARGET" --target-dir target "-Zbuild-std=core,alloc")
+
+if [[ $* == --lint ]]; then
+    cargo fmt --check
+    cargo clippy "${options[@]}" -- -D warnings
+fi
+cargo build "${options[@]}"
 
 sha256sum "$PWD/target/$TARGET/release/tovana-guest"
