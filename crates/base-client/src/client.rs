@@ -19,7 +19,7 @@ use tovana_protocol::base::OutputKey;
 use tovana_tls::client::Identity;
 
 use crate::stream::Frame;
-use crate::{BLOCK_SLOT_COUNT, Coin, FeeMarket, FinalityRecord, Rejection};
+use crate::{BLOCK_SLOT_COUNT, Coin, FeeMarket, FinalityRecord, Rejection, TIP_HEIGHT_HEADER};
 
 /// The longest silence on a connection. The block stream has a heartbeat well within it.
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -63,6 +63,8 @@ pub struct CoinSummary {
     /// The 2,000 largest confirmed coins, the 2,000 largest unconfirmed ones, the oldest confirmed
     /// one, and the oldest confirmed one of value 0.
     pub coins: Vec<Coin>,
+    /// The value of [`TIP_HEIGHT_HEADER`].
+    pub tip: Option<BaseHeight>,
 }
 
 #[derive(Deserialize)]
@@ -173,15 +175,15 @@ impl BaseClient {
         }
         let script_hash = sha256::Hash::hash(script.as_bytes());
         let request = self.get(&format!("/tovana/coins/{script_hash}"));
-        let Some(body) = self.fetch_optional(request).await? else {
+        let Some(body) = self.send_optional(request).await? else {
             // An older base ledger lacks the route.
             let coins = self.list_coins(script).await?;
             let balance = coins.iter().map(|it| it.amount.to_sat()).fold(0, u64::saturating_add);
-            return Ok(CoinSummary { balance: Amount::from_sat(balance), coins });
+            return Ok(CoinSummary { balance: Amount::from_sat(balance), coins, tip: None });
         };
-        let Reply { balance, coins } = decode_json(&body)?;
+        let (Reply { balance, coins }, tip) = body.read_json_with_tip().await?;
         let coins = coins.into_iter().map(Coin::from).collect();
-        Ok(CoinSummary { balance: Amount::from_sat(balance), coins })
+        Ok(CoinSummary { balance: Amount::from_sat(balance), coins, tip })
     }
 
     pub async fn get_fee_market(&self) -> Result<FeeMarket, ClientError> {
@@ -250,7 +252,7 @@ impl BaseClient {
     }
 
     /// `reqwest`'s read timeout is not used, because it also counts the time of the upload.
-    async fn send(&self, request: RequestBuilder) -> Result<ResponseBody, ClientError> {
+    pub(crate) async fn send(&self, request: RequestBuilder) -> Result<ResponseBody, ClientError> {
         let request = request.build()?;
         let byte_count = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
         let max_upload_time = Duration::from_secs(byte_count as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
@@ -265,17 +267,25 @@ impl BaseClient {
         Err(ClientError::Status { status, message })
     }
 
+    async fn send_optional(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<Option<ResponseBody>, ClientError> {
+        match self.send(request).await {
+            Err(ClientError::Status { status: StatusCode::NOT_FOUND, .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     async fn fetch_optional(
         &self,
         request: RequestBuilder,
     ) -> Result<Option<Vec<u8>>, ClientError> {
-        match self.send(request).await {
-            Err(ClientError::Status { status: StatusCode::NOT_FOUND, .. }) => Ok(None),
-            result => result?.read_to_end().await.map(Some),
-        }
+        let Some(body) = self.send_optional(request).await? else { return Ok(None) };
+        body.read_to_end().await.map(Some)
     }
 
-    pub(crate) async fn fetch_json<T: DeserializeOwned>(
+    async fn fetch_json<T: DeserializeOwned>(
         &self,
         request: RequestBuilder,
     ) -> Result<T, ClientError> {
@@ -291,7 +301,7 @@ impl BaseClient {
     }
 }
 
-struct ResponseBody {
+pub(crate) struct ResponseBody {
     response: Response,
     idle_timeout: Duration,
 }
@@ -299,6 +309,15 @@ struct ResponseBody {
 impl ResponseBody {
     async fn read_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
         run_with_timeout(self.idle_timeout, self.response.chunk()).await
+    }
+
+    /// Also returns the value of [`TIP_HEIGHT_HEADER`].
+    pub async fn read_json_with_tip<T: DeserializeOwned>(
+        self,
+    ) -> Result<(T, Option<BaseHeight>), ClientError> {
+        let tip = self.response.headers().get(TIP_HEIGHT_HEADER);
+        let tip = tip.map(|value| decode_json(value.as_bytes())).transpose()?;
+        Ok((decode_json(&self.read_to_end().await?)?, tip))
     }
 
     async fn read_to_end(mut self) -> Result<Vec<u8>, ClientError> {

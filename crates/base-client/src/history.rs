@@ -74,16 +74,28 @@ impl ScriptHistory {
         Ok(self.page.pop_front())
     }
 
-    async fn fetch_page(&mut self, client: &BaseClient) -> Result<(), ClientError> {
+    /// Reads the first page of a history that starts at the tip. Returns a height up to which the
+    /// history is complete, if the base ledger [reports one](crate::TIP_HEIGHT_HEADER).
+    pub async fn open(
+        script: &Script,
+        client: &BaseClient,
+    ) -> Result<(Self, Option<BaseHeight>), ClientError> {
+        let mut history = Self::new(script, None);
+        let tip = history.fetch_page(client).await?;
+        Ok((history, tip))
+    }
+
+    async fn fetch_page(&mut self, client: &BaseClient) -> Result<Option<BaseHeight>, ClientError> {
         let path = format!("/scripthash/{}/txs/chain", self.script_hash);
         let path = match self.cursor {
             Cursor::Tip => path,
             Cursor::BeforeFinal(txid) | Cursor::Overlapping { txid, .. } => {
                 format!("{path}/{txid}")
             }
-            Cursor::End => return Ok(()),
+            Cursor::End => return Ok(None),
         };
-        let rows: Vec<Row> = client.fetch_json(client.get(&path)).await?;
+        let (rows, tip): (Vec<Row>, _) =
+            client.send(client.get(&path)).await?.read_json_with_tip().await?;
         let repeated_txid = match self.cursor {
             Cursor::Overlapping { txid, .. } if rows.is_empty() => {
                 return Err(ClientError::Reorganized(txid));
@@ -99,7 +111,7 @@ impl ScriptHistory {
         };
         let new_rows = rows.into_iter().filter(|row| Some(row.txid) != repeated_txid);
         self.page = new_rows.map(HistoryEntry::from).collect();
-        Ok(())
+        Ok(tip)
     }
 }
 

@@ -32,3 +32,6 @@ pub const MAX_INPUT_COUNT: usize = 1_000;
 pub const MAX_PACKAGE_TRANSACTIONS: usize = 128;
 /// A block below this many others has 6 confirmations, and is final.
 pub const MAX_REORG_DEPTH: u32 = 5;
+/// The response header of each `GET` with the tip's height just before the query. It saves a client
+/// the round trip of reading the tip first. Esplora and older base ledgers do not send it.
+pub const TIP_HEIGHT_HEADER: &str = "tovana-tip-height";

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tokio::sync::{Mutex, Semaphore};
+use tovana_base_client::wallet::sum_coins;
 use tovana_base_client::{BaseClient, ClientError as BaseError, Coin, CoinSummary, Spend};
 use tovana_keys::key_path::build_script;
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
@@ -91,14 +93,10 @@ impl Client {
     }
 
     pub async fn read_base_balance(&self, keys: &[OutputKey]) -> Result<BaseBalance, ClientError> {
-        // A tip that is read first counts no coin as final too early.
-        let (tip, mut balance) = (self.get_base_tip().await?, BaseBalance::default());
-        let required_count = self.get_parameters().confirmations;
-        for &key in keys {
-            let CoinSummary { balance: total, mut coins } = self.summarize_coins(key).await?;
-            if tovana_base_client::wallet::sum_coins(&coins) != total {
-                coins = self.list_coins(key).await?;
-            }
+        let (mut balance, required_count) =
+            (BaseBalance::default(), self.get_parameters().confirmations);
+        let reads = Vec::from_iter(keys.iter().map(|&key| self.list_coins_after_tip(key)));
+        for (tip, coins) in try_join_all(reads).await? {
             for coin in coins {
                 let is_final = coin.height.is_some_and(|height| {
                     height <= tip && count_confirmations(height, tip) >= required_count
@@ -108,6 +106,18 @@ impl Client {
             }
         }
         Ok(balance)
+    }
+
+    /// Returns all coins under `key`, and a tip from before them, which counts none as final too early.
+    async fn list_coins_after_tip(
+        &self,
+        key: OutputKey,
+    ) -> Result<(BaseHeight, Vec<Coin>), ClientError> {
+        let CoinSummary { balance, coins, tip } = self.summarize_coins(key).await?;
+        match tip {
+            Some(tip) if sum_coins(&coins) == balance => Ok((tip, coins)),
+            _ => Ok((self.get_base_tip().await?, self.list_coins(key).await?)),
+        }
     }
 
     /// Like [`Self::list_coins`], with a response of bounded size.

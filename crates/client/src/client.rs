@@ -290,6 +290,6 @@ impl Client {
 
     /// Spreads requests over the operators.
     pub(crate) fn generate_affinity(&self) -> usize {
-        rand::random::<u32>() as usize
+        self.directory.get_fixed_affinity().unwrap_or_else(|| rand::random::<u32>() as usize)
     }
 }

@@ -43,6 +43,7 @@ pub(crate) struct Directory {
     newest_timestamp_ms: AtomicU64,
     /// The operators that are asked first. Empty until they are measured.
     nearby_indexes: Mutex<Vec<usize>>,
+    fixed_affinity: usize,
     /// The earliest time of the next delayed retry of any submission.
     next_retry_time: Mutex<Instant>,
 }
@@ -71,6 +72,7 @@ impl Directory {
             last_receipts: Mutex::new(vec![None; nodes.len()]),
             newest_timestamp_ms: AtomicU64::new(0),
             nearby_indexes: Mutex::default(),
+            fixed_affinity: rand::random::<u32>() as usize,
             next_retry_time: Mutex::new(Instant::now()),
             nodes,
         }
@@ -86,6 +88,12 @@ impl Directory {
 
     pub fn get_watcher_indexes(&self) -> Range<usize> {
         self.operator_count..self.nodes.len()
+    }
+
+    /// With one preferred operator, a random affinity would only select the other nodes of a read that
+    /// needs `f + 1`. A fixed one reuses their connections, which saves a handshake on each such read.
+    pub fn get_fixed_affinity(&self) -> Option<usize> {
+        (self.nearby_indexes.lock().len() == 1).then_some(self.fixed_affinity)
     }
 
     /// Passes with equal `affinity` start at the same operator.

@@ -160,6 +160,10 @@ impl NodeClient {
             Method::Post => pool.post(url).json(request),
             Method::Put => pool.put(url).json(request),
         };
+        // A status ignores the header, which would cost a browser a preflight request.
+        if route.path == route::GET_STATUS.path {
+            return builder;
+        }
         // A quorum that withholds its blocks could otherwise block every exit. The client takes
         // only a proved account for a current one.
         builder.header(ACCEPT_STALE_HEADER, "true")

@@ -325,10 +325,27 @@ impl Vote {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
     use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use parking_lot::Mutex;
 
     use super::*;
     use crate::testing::{MEMBER_COUNT, build_offline_client};
+
+    #[tokio::test]
+    async fn client_with_one_preferred_operator_reads_from_the_same_nodes() {
+        let (client, addresses) = (build_offline_client(), Mutex::new(HashSet::new()));
+        client.prefer_operator(&client.get_nodes()[0].get_entry().address);
+        let ask = |node: NodeClient| {
+            addresses.lock().insert(node.get_entry().address);
+            std::future::ready(Ok(()))
+        };
+        for _ in 0..32 {
+            Poll::for_read(&client, 2).run(&client, ask, |(), ()| true).await.unwrap();
+        }
+        assert_eq!(addresses.lock().len(), 2);
+    }
 
     #[tokio::test]
     async fn proof_is_requested_once_from_each_stalled_node_with_its_own_timeout() {

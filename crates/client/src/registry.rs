@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use bitcoin::ScriptBuf;
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::{BoxFuture, WeakShared, join, join_all, try_join, try_join_all};
+use futures::future::{BoxFuture, WeakShared, join_all, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt as _, StreamExt as _};
 use tovana_base_client::{BaseClient, ClientError as BaseError, HistoryEntry, ScriptHistory};
@@ -16,7 +17,7 @@ use tovana_ledger::Rules;
 use tovana_platform::time::SystemTime;
 use tovana_protocol::base::{Tag, TxOut};
 use tovana_protocol::registry::{Entry, Marker, Registry, RegistryTag, TagContext};
-use tovana_protocol::{Address, BaseHeight, FormatVersion, Genesis, SideHeight};
+use tovana_protocol::{Address, BaseHeight, FormatVersion, Genesis, NetworkId, SideHeight};
 
 use crate::api::{CommitteeQuery, route};
 use crate::poll::READ_TIMEOUT;
@@ -40,7 +41,11 @@ struct Reader<'a> {
     /// The last height that an earlier reader applied.
     start_height: BaseHeight,
     registry: Registry,
+    /// Histories whose first page has been read. Each is used once.
+    open_histories: &'a OpenHistories,
 }
+
+type OpenHistories = parking_lot::Mutex<Vec<(Marker, ScriptHistory)>>;
 
 struct PostedTag {
     txid: bitcoin::Txid,
@@ -93,28 +98,50 @@ impl Client {
             return Ok(None);
         }
         let (read_time, tip) = (SystemTime::now(), self.get_base_tip().await?);
+        self.advance_registry(read_time, tip, Vec::new()).await.map(Some)
+    }
+
+    /// Like [`Self::read_registry`], for a client whose copy is likely to be old. It takes the tip from
+    /// the first pages of the histories, which saves one round trip.
+    pub async fn connect_and_read_registry(&self) -> Result<Option<RegistrySnapshot>, ClientError> {
+        if !self.get_rules().has_watcher_registry() {
+            return Ok(None);
+        }
+        let (read_time, registry) = (SystemTime::now(), self.get_registry_snapshot().registry);
+        let renewals = registry.list_entries().map(|entry| Marker::Renewals(entry.address));
+        let markers = Vec::from_iter(renewals.chain([Marker::Membership]));
+        let scripts =
+            Vec::from_iter(markers.iter().map(|&it| build_script(self.get_network_id(), it)));
+        let open_history = |script| {
+            self.retry_base_request(move || ScriptHistory::open(script, self.get_base_client()))
+        };
+        let reads = Vec::from_iter(scripts.iter().map(ScriptBuf::as_script).map(open_history));
+        let (histories, tips): (Vec<_>, Vec<_>) =
+            join_all(reads).await.into_iter().collect::<Result<_, _>>()?;
+        let Some(tip) = tips.into_iter().min().flatten() else { return self.read_registry().await };
+        self.advance_registry(read_time, tip, markers.into_iter().zip(histories).collect())
+            .await
+            .map(Some)
+    }
+
+    /// Each of `histories` is complete up to `tip`, which was read after `read_time`.
+    async fn advance_registry(
+        &self,
+        read_time: SystemTime,
+        tip: BaseHeight,
+        histories: Vec<(Marker, ScriptHistory)>,
+    ) -> Result<RegistrySnapshot, ClientError> {
         let height = BaseHeight(tip.0.saturating_sub(self.get_parameters().get_finality_depth()));
         // Concurrent deposits share one read.
         let _guard = self.registry.reader_lock.lock().await;
-        let mut snapshot = self.get_registry_snapshot();
+        let (mut snapshot, histories) = (self.get_registry_snapshot(), histories.into());
         if height > snapshot.height {
-            let read_tags = || Reader::new(self, snapshot.clone(), height).read_tags();
+            let read_tags = || Reader::new(self, snapshot.clone(), height, &histories).read_tags();
             let registry = self.retry_base_request(read_tags).await?;
             snapshot = RegistrySnapshot { height, registry, ..snapshot };
         }
         self.restore_recent_registry(snapshot, read_time);
-        Ok(Some(self.get_registry_snapshot()))
-    }
-
-    /// Like [`Self::read_registry`], for a client without connections. The base ledger takes one
-    /// request at a time on each, so this opens one for each history while it reads the tip.
-    pub async fn connect_and_read_registry(&self) -> Result<Option<RegistrySnapshot>, ClientError> {
-        let watcher_count = self.get_registry_snapshot().registry.list_entries().count();
-        let connection_count =
-            if self.get_rules().has_watcher_registry() { watcher_count } else { 0 };
-        let connections =
-            join_all((0..connection_count).map(|_| self.get_base_client().get_tip_height()));
-        join(self.read_registry(), connections).await.0
+        Ok(self.get_registry_snapshot())
     }
 
     /// Fails unless the copy is recent, because a retired committee could otherwise forge any proof.
@@ -258,7 +285,12 @@ impl Client {
 }
 
 impl<'a> Reader<'a> {
-    fn new(client: &'a Client, start: RegistrySnapshot, height: BaseHeight) -> Self {
+    fn new(
+        client: &'a Client,
+        start: RegistrySnapshot,
+        height: BaseHeight,
+        open_histories: &'a OpenHistories,
+    ) -> Self {
         let fees = Rules::from_genesis(&client.get_network().genesis).get_fees();
         let context = TagContext {
             network_id: client.get_network_id(),
@@ -271,6 +303,7 @@ impl<'a> Reader<'a> {
             context,
             start_height: start.height,
             registry: start.registry,
+            open_histories,
         }
     }
 
@@ -334,10 +367,11 @@ impl<'a> Reader<'a> {
     }
 
     fn open_history(&self, marker: Marker, end: Option<bitcoin::Txid>) -> ScriptHistory {
-        ScriptHistory::new(
-            &marker.to_output(self.context.network_id).to_bitcoin().script_pubkey,
-            end,
-        )
+        let mut histories = self.open_histories.lock();
+        match histories.iter().position(|(it, _)| *it == marker && end.is_none()) {
+            Some(index) => histories.swap_remove(index).1,
+            None => ScriptHistory::new(&build_script(self.context.network_id, marker), end),
+        }
     }
 
     /// Returns the next older tag of `marker` that is final, unread, and not below `min_height`.
@@ -359,6 +393,10 @@ impl<'a> Reader<'a> {
         }
         Ok(None)
     }
+}
+
+fn build_script(network_id: &NetworkId, marker: Marker) -> ScriptBuf {
+    marker.to_output(network_id).to_bitcoin().script_pubkey
 }
 
 impl PostedTag {

@@ -20,22 +20,28 @@ mod web {
     use futures::stream::BoxStream;
     use futures::{StreamExt as _, TryStreamExt as _};
     use reqwest::StatusCode;
+    use reqwest::header::HeaderMap;
     use send_wrapper::SendWrapper;
 
     /// The part of the native `reqwest::Response` that clients use.
     pub struct Response {
         status: StatusCode,
+        headers: HeaderMap,
         chunks: BoxStream<'static, reqwest::Result<Bytes>>,
     }
 
     impl Response {
         pub(super) fn new(response: reqwest::Response) -> Self {
-            let status = response.status();
-            Self { status, chunks: SendWrapper::new(response.bytes_stream()).boxed() }
+            let (status, headers) = (response.status(), response.headers().clone());
+            Self { status, headers, chunks: SendWrapper::new(response.bytes_stream()).boxed() }
         }
 
         pub fn status(&self) -> StatusCode {
             self.status
+        }
+
+        pub fn headers(&self) -> &HeaderMap {
+            &self.headers
         }
 
         /// Returns `None` at the end of the body.

@@ -203,7 +203,7 @@ impl Statement {
 async fn follow_registry(client: sdk::Client, first_read: oneshot::Sender<()>) {
     let mut first_read = Some(first_read);
     loop {
-        let is_current = client.read_registry().await.is_ok();
+        let is_current = client.connect_and_read_registry().await.is_ok();
         drop(first_read.take());
         sleep(if is_current { sdk::MAX_REGISTRY_AGE } else { REGISTRY_RETRY_DELAY }).await;
     }

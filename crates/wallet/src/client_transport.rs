@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tovana_client::api::{CURSORS_PER_SEGMENT, ErrorCode, StatementEntry};
+use tovana_client::api::{ErrorCode, StatementEntry};
 use tovana_client::{
     AccountRead, Client, ClientError, IdempotencyKey, Posting, SentAction, StatementFilter, Wallet,
 };
@@ -70,19 +70,15 @@ impl ClientTransport {
         {
             return Some(fee);
         }
-        let cursor = receipt.proof.segment_proof.leaf_index.checked_mul(CURSORS_PER_SEGMENT)?;
-        let id = Some(receipt.operation.compute_id());
-        let entry = self.find_entry(cursor, |entry| entry.cause.operation_id == id).await;
-        Some(entry.ok()??.change.fee)
+        Some(self.get_client().find_debit(self.address, receipt).await.ok()??.fee)
     }
 
-    /// Searches the account's debits from `cursor` on.
+    /// Searches all debits of the account.
     async fn find_entry(
         &self,
-        cursor: u64,
         mut is_match: impl FnMut(&StatementEntry) -> bool,
     ) -> Result<Option<StatementEntry>, ClientError> {
-        let filter = StatementFilter { account: Some(self.address), cursor, ..Default::default() };
+        let filter = StatementFilter { account: Some(self.address), ..Default::default() };
         let mut statement = self.get_client().open_statement(filter).await?;
         while let Some(entries) = statement.read_page().await? {
             let mut debits = entries.into_iter().filter(|entry| entry.change.debit > Amount::ZERO);
@@ -139,8 +135,7 @@ impl ClientTransport {
             true => self.get_client().list_signed_posts(self.address).await?,
             // This reads the whole statement, so it is the last resort.
             false => {
-                self.list_posted(self.find_entry(0, |it| it.cause.nonce == Some(nonce)).await?)
-                    .await?
+                self.list_posted(self.find_entry(|it| it.cause.nonce == Some(nonce)).await?).await?
             }
         };
         for signed in candidates {
@@ -260,7 +255,7 @@ impl Transport for ClientTransport {
             is_adjusted |= entry.change.kind == EntryKind::Adjustment;
             entry.cause.nonce == Some(nonce)
         };
-        let entry = self.find_entry(0, has_nonce).await?;
+        let entry = self.find_entry(has_nonce).await?;
         // An exit that the ledger lists under a substitute nonce has used it, or the log has skipped it.
         if entry.is_none() && !is_adjusted {
             return Ok(None);

@@ -210,7 +210,7 @@ async fn warm_up(client: &sdk::Client) {
     let (reader, (sender, first_read)) = (client.clone(), oneshot::channel::<()>());
     tovana_platform::spawn(async move {
         // Each proof reads the registry again if this attempt fails, and reports the cause.
-        reader.with_timeout(Duration::ZERO).read_registry().await.ok();
+        reader.with_timeout(Duration::ZERO).connect_and_read_registry().await.ok();
         drop(sender);
     });
     let _ =

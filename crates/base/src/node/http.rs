@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use bitcoin::Transaction;
 use parking_lot::RwLock;
 use tokio::sync::watch;
+use tovana_base_client::TIP_HEIGHT_HEADER;
 use tovana_http_server::{ConnectionMeter, FairSemaphore};
 
 use super::feed::Feed;
@@ -113,7 +114,7 @@ impl PublicState {
     }
 }
 
-/// Runs each `GET` handler as a query.
+/// Runs each `GET` handler as a query, and adds [`TIP_HEIGHT_HEADER`] to its response.
 pub(super) async fn offload_queries(
     State(state): State<PublicState>,
     connection: Connection,
@@ -123,7 +124,14 @@ pub(super) async fn offload_queries(
     if request.method() == Method::POST {
         return Ok(next.run(request).await);
     }
-    state.run_query(connection.source, || futures::executor::block_on(next.run(request))).await
+    let ledger = Arc::clone(&state.ledger);
+    let query = move || {
+        let tip_height = ledger.read().get_tip_height();
+        let mut response = futures::executor::block_on(next.run(request));
+        response.headers_mut().insert(TIP_HEIGHT_HEADER, tip_height.into());
+        response
+    };
+    state.run_query(connection.source, query).await
 }
 
 #[cfg(test)]

@@ -7,18 +7,19 @@ mod export;
 
 use std::time::Duration;
 
+use futures::future::try_join;
 use futures::{Stream, TryStreamExt as _, stream};
 use parking_lot::Mutex;
 use tovana_platform::time::{get_unix_time_ms, sleep};
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Address, Amount, Header};
+use tovana_protocol::{Address, Amount, Header, Receipt};
 
 #[cfg(not(target_family = "wasm"))]
 pub use self::export::open_statement_file;
 pub use self::export::{StatementCsv, format_time};
 use crate::api::{
-    BalanceQuery, HeaderQuery, StatementDigest, StatementEntry, StatementPage, StatementQuery,
-    route,
+    BalanceChange, BalanceQuery, CURSORS_PER_SEGMENT, HeaderQuery, StatementDigest, StatementEntry,
+    StatementPage, StatementQuery, route,
 };
 use crate::poll::Poll;
 use crate::queries::MAX_TIME_DIFFERENCE_MS;
@@ -73,18 +74,21 @@ impl Client {
             filter.cursor = filter.cursor.max(self.find_cursor(&takeovers, Some(start_ms)).await?);
         }
         let log_cursor = convert_cursor(&takeovers, filter.cursor)?;
-        let end_cursor = match filter.start_ms {
-            Some(_) => filter.cursor,
-            None => self.find_cursor(&takeovers, filter.end_ms).await?,
+        let find_end = async {
+            match filter.start_ms {
+                Some(_) => Ok(filter.cursor),
+                None => self.find_cursor(&takeovers, filter.end_ms).await,
+            }
         };
-        let mut balance = None;
-        if let (Some(account), None) = (filter.account, filter.txid) {
-            let query = BalanceQuery { cursor: log_cursor };
-            let vote_count = self.get_honest_threshold();
-            balance = Some(
-                self.read_agreed(&route::GET_PAST_BALANCE, &[&account], &query, vote_count).await?,
-            );
-        }
+        let read_balance = async {
+            let (Some(account), None) = (filter.account, filter.txid) else { return Ok(None) };
+            let (query, vote_count) =
+                (BalanceQuery { cursor: log_cursor }, self.get_honest_threshold());
+            self.read_agreed(&route::GET_PAST_BALANCE, &[&account], &query, vote_count)
+                .await
+                .map(Some)
+        };
+        let (end_cursor, balance) = try_join(find_end, read_balance).await?;
         Ok(Statement { client: self.clone(), filter, end_cursor, takeovers, balance })
     }
 
@@ -119,6 +123,22 @@ impl Client {
             headers.lock().push(newest.header.clone());
         }
         Ok(headers.lock().drain(..).max_by_key(|header| header.segment_count))
+    }
+
+    /// Returns the entry in which the operation of `receipt` has debited `account`. It reads only that
+    /// operation's segment.
+    pub async fn find_debit(
+        &self,
+        account: Address,
+        receipt: &Receipt,
+    ) -> Result<Option<BalanceChange>, ClientError> {
+        let start = receipt.proof.segment_proof.leaf_index.saturating_mul(CURSORS_PER_SEGMENT);
+        let end = Some(start.saturating_add(CURSORS_PER_SEGMENT));
+        let query = StatementQuery { account: Some(account), txid: None, start, end };
+        let ((page, _), id) =
+            (self.read_statement_page(&query).await?, receipt.operation.compute_id());
+        let entries = page.entries.into_iter().filter(|it| it.cause.operation_id == Some(id));
+        Ok(entries.map(|entry| entry.change).find(|change| change.debit > Amount::ZERO))
     }
 
     /// Returns the cursor after the last block before `before_ms`.

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use tovana_base_client::TIP_HEIGHT_HEADER;
 use tovana_client::api::{CommitteeChange, MemberStatus, route};
 use tovana_client::{
     Client, ClientError, Network, PendingDeposit, UnsafeVault, VerificationError, Wallet,
@@ -390,7 +391,11 @@ async fn wallet_that_skips_renewals_agrees_with_a_reader_of_every_tag() {
             fixture.mine_registry_tag(tag, Amount::ZERO).await;
             if random.random_bool(0.1) {
                 for client in [fixture.client.clone(), Client::new(network.clone()).unwrap()] {
-                    let actual = client.read_registry().await.unwrap().unwrap().registry;
+                    let snapshot = match height.0 % 2 {
+                        0 => client.read_registry().await,
+                        _ => client.connect_and_read_registry().await,
+                    };
+                    let actual = snapshot.unwrap().unwrap().registry;
                     let expected =
                         states[height.0.saturating_sub(FINALITY_DEPTH) as usize].list_entries();
                     let expected = expected.filter(|entry| entry.kind != WatcherKind::Standing);
@@ -447,8 +452,40 @@ async fn concurrent_submissions_share_one_read_of_the_registry() {
 
     let requests = (0..64).map(|_| fixture.client.build_custody_request());
     assert!(futures::future::join_all(requests).await.iter().all(Result::is_err));
-    // One request reads the tip, and one opens a connection for the watcher's leases.
+    // One request reads the membership tags, and one the watcher's leases.
     assert_eq!(request_count.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test]
+async fn tip_takes_a_request_only_if_the_base_ledger_omits_its_header() {
+    let fixture = start_fixture(Era::NEWEST).await;
+    fixture.sign_new_committee(GENESIS_WATCHER, 1).await;
+    let (network, key) =
+        (fixture.client.get_network(), fixture.wallet.get_base_key().get_output_key());
+    let expected = (
+        fixture.client.read_registry().await.unwrap(),
+        fixture.client.read_base_balance(&[key]).await.unwrap(),
+    );
+    assert!(expected.1.confirmed > Amount::ZERO);
+    for (has_header, expected_count) in [(true, 0), (false, 2)] {
+        let (tip_request_count, base_url) =
+            (Arc::new(AtomicUsize::new(0)), network.base_url.clone());
+        let counter = Arc::clone(&tip_request_count);
+        let router = axum::Router::new().fallback(async move |uri: axum::http::Uri| {
+            counter.fetch_add(usize::from(uri.path() == "/blocks/tip/height"), Ordering::Relaxed);
+            let client = reqwest::Client::builder().no_proxy().build().unwrap();
+            let response = client.get(format!("{base_url}{uri}")).send().await.unwrap();
+            let tip = response.headers().get(TIP_HEIGHT_HEADER).filter(|_| has_header);
+            (tip.map(|tip| [(TIP_HEIGHT_HEADER, tip.clone())]), response.bytes().await.unwrap())
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let base_url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let client = Client::new(Network { base_url, ..network.clone() }).unwrap();
+        let snapshot = client.connect_and_read_registry().await.unwrap();
+        assert_eq!((snapshot, client.read_base_balance(&[key]).await.unwrap()), expected);
+        assert_eq!(tip_request_count.load(Ordering::Relaxed), expected_count);
+    }
 }
 
 #[tokio::test]
