@@ -20,7 +20,8 @@ pub fn parse_time_ms(text: &str, day_offset_ms: u64) -> anyhow::Result<u64> {
         Err(_) => (parse_time(text).ok(), 0),
     };
     let time = time.context("expected a date such as 2027-05-01, or 2027-05-01T08:00:00Z")?;
-    Ok(u64::try_from(time.duration_since(UNIX_EPOCH)?.as_millis())? + offset_ms)
+    let elapsed = time.duration_since(UNIX_EPOCH).ok().context("expected 1970-01-01 or later")?;
+    Ok(u64::try_from(elapsed.as_millis())? + offset_ms)
 }
 
 #[cfg(test)]

@@ -9,6 +9,8 @@ mod split_number;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::fs::File;
+use std::io::Read as _;
 use std::ops::Range;
 use std::path::Path;
 use std::str::FromStr;
@@ -53,7 +55,10 @@ pub fn read_rows<T>(
             byte_count <= MAX_FILE_BYTES,
             "it has {byte_count} bytes; the limit is {MAX_FILE_BYTES}"
         );
-        let bytes = std::fs::read(path)?;
+        // The metadata of a pipe or a device has no length.
+        let (mut file, mut bytes) = (File::open(path)?.take(MAX_FILE_BYTES + 1), Vec::new());
+        file.read_to_end(&mut bytes)?;
+        ensure!(file.limit() > 0, "it exceeds the limit of {MAX_FILE_BYTES} bytes");
         ensure!(
             !WORKBOOK_SIGNATURES.iter().any(|signature| bytes.starts_with(signature)),
             "it is a workbook, such as .xlsx, .xls or .ods; save the sheet as CSV"

@@ -23,7 +23,8 @@ pub(crate) fn parse_integer(text: &str, thousands_separator: Option<char>) -> an
     const EXPECTED: &str = "expected a whole number in plain digits, such as 1500";
     let text = text.strip_suffix(".0").unwrap_or(text);
     let Some(separator) = text.chars().find(|character| !character.is_ascii_digit()) else {
-        return text.parse().ok().context(EXPECTED);
+        ensure!(!text.is_empty(), EXPECTED);
+        return text.parse().ok().with_context(|| format!("expected at most {}", u64::MAX));
     };
     ensure!(
         !text.contains(['e', 'E']) || text.replace(',', ".").parse::<f64>().is_err(),

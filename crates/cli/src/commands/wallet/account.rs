@@ -102,19 +102,18 @@ pub async fn list_untracked_withdrawals(
     includes_posted: bool,
 ) -> anyhow::Result<Vec<Amount>> {
     let (address, client) = (session.load_key_file()?.address, session.get_client()?);
+    // In this order, an exit that executes in between is not missed.
+    let mut posted = Vec::new();
+    if includes_posted {
+        let result = client.list_signed_posts(address).await.map_err(Into::into);
+        posted = session.console.warn_on_error(result).unwrap_or_default();
+    }
     let unpaid = client.list_unpaid_withdrawals(address, client.get_honest_threshold()).await;
     let mut unpaid = unpaid.context("cannot ask the network for unpaid withdrawals")?;
     let debited_count = unpaid.len();
-    if includes_posted {
-        let posted = client.list_signed_posts(address).await.map_err(Into::into);
-        let posted = session.console.warn_on_error(posted).unwrap_or_default().into_iter();
-        unpaid.extend(posted.filter_map(|it| {
-            Some(UnpaidWithdrawal {
-                nonce: it.nonce,
-                withdrawal: it.action.get_withdrawal()?.clone(),
-            })
-        }));
-    }
+    unpaid.extend(posted.into_iter().filter_map(|it| {
+        Some(UnpaidWithdrawal { nonce: it.nonce, withdrawal: it.action.get_withdrawal()?.clone() })
+    }));
     if unpaid.is_empty() {
         return Ok(Vec::new());
     }
