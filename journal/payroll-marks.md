@@ -24,13 +24,34 @@ unfinished one is misread once in 65,536 times, on a device that does not hold i
 A threshold signer cannot repeat its approval 256 times, so its payrolls have no marks. A lookup first took its one paid row for a single transfer. It now answers `open` for every
 transfer of such an account that the store lacks, and a repeat with the terms answers `paid`.
 
+## A file that an earlier release paid without a name
+
+An employer pays the same salaries each month, and the May payroll left no name on the ledger, because it was paid in era 1 or without `--name`. The file then comes under a name
+that the ledger has never seen. If that name means May it must not be paid, and if it means June it must. The wallet paid it. The same happened in the original directory, where the wallet itself
+asks for a `--name` when a clerk repeats the old command.
+
+This entry first argued that no wallet can fix that: refusing equal rows would stop June, and an override that is needed each month would be passed for a repeat too. The first half is true, and the second
+was the mistake. The wallet cannot decide, but it can ask, and it has to ask only once. No wallet signs an unnamed file any more, so the question ends with the account's first named one.
+
+| Option | Result |
+|---|---|
+| Count the equal payments as the file's rows | That is the guess which the engine removed. June would be reported as paid. |
+| Refuse if a row equals any payment of the last 62 days, as `c4f46e39` did for unnamed files | It asks every month, and reads two months of history for each payroll. |
+| Refuse if a row equals an unnamed payment of the last 62 days | It asks for June and again for July, and reads as much. |
+| **Refuse if a row equals an unnamed payment that no named file follows** | Chosen. `--new` answers it. Once the account has paid a named file, the check usually reads one receipt. |
+
+An unnamed payment is a transfer in the format of era 1, one under a key that a released wallet generated, one whose salt another transfer shares, or a withdrawal without a key. The present wallet's single
+payments are none of those, and a payment that the store holds under a name does not count either. One equal row is enough, so a corrected file and a half-paid one are refused too.
+
+The check is a precaution with three bounds. It reads at most eight pages of 500 operations. It ends at a named payroll, or at a named payment to one of the file's payees, because a user who has
+named one payroll means a new payment by a new name. And it covers only `--file`: the SDKs always required a key, and their keys of era 1 are documented as local to one directory.
+
+A released wallet printed its generated name, `unnamed-rows-…`, whose key on the ledger is not that of the text. On another device, `cancel` with that name ended another key and reported success.
+Such a name is now refused outside its directory.
+
 ## What stays
 
-Four cases stay, each with a test that is expected to fail. In each, a device that never held the payment sees only the ledgers and the user's command. These are arguments by a model, not proofs.
-
-**A payroll of era 1, or one without a name, is paid again under a name.** No wallet can fix this. Take an employer with the same salaries each month, whose May payroll left no name on the ledger. The same file then
-comes under a name that the ledger has never seen. If that name means May it must not be paid, and if it means June it must. The ledger and the file are the same in both cases, and a name is opaque.
-Refusing every payroll that equals earlier transfers would stop June, and an override that is needed each month would be passed for the repeat too.
+Three cases stay, each with a test that is expected to fail. In each, a device that never held the payment sees only the ledgers and the user's command. These are arguments by a model, not proofs.
 
 **One paid row of a released wallet's payroll is shown as `paid`.** That row and a released wallet's single transfer are the same operation, with equally random signatures. So any wallet gives both the same answer,
 and no wallet can be right about both. It could answer `open` for both, which is safe, but only if its own single transfers had a mark:

@@ -59,7 +59,9 @@ impl From<ErrorCode> for Code {
 impl From<EngineError> for Error {
     fn from(error: EngineError) -> Self {
         use ClientError::{Destination, InvalidLength, KeySpelling, Recipient, UnknownAction};
-        let code = match &error {
+        let cause =
+            if let EngineError::InvalidRow { cause, .. } = &error { &**cause } else { &error };
+        let code = match cause {
             EngineError::Unapproved(_) => return Self::new(Code::ApprovalRequired, error),
             EngineError::Store(_) | EngineError::Client(UnknownAction { .. }) => {
                 ErrorCode::Unavailable

@@ -5,6 +5,8 @@ use tovana_client::api::ErrorCode;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Amount, BaseHeight};
 
+use crate::Terms;
+
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("cannot use the wallet's store: {0}")]
 pub struct StoreError(pub String);
@@ -17,6 +19,8 @@ pub enum Error {
     Store(#[from] StoreError),
     #[error("{0}")]
     InvalidRequest(String),
+    #[error("the row at index {index} is invalid: {cause}")]
+    InvalidRow { index: usize, cause: Box<Self> },
     #[error("a payment with several rows needs an idempotency key or a name")]
     KeyRequired,
     #[error("the equal payment {id:?} is unfinished, or has not been reported")]
@@ -38,6 +42,12 @@ pub enum Error {
          rows; cancel it, and send only the rows that the statement lacks"
     )]
     PossibleRepeat { nonce: u64 },
+    #[error(
+        "a row equals the payment of {} to {} with nonce {nonce}, which has no name on the ledger, so \
+         an earlier release may have paid this file",
+        terms.amount, terms.payee
+    )]
+    UnnamedRepeat { nonce: u64, terms: Terms },
     #[error("no stored payment has the identifier {0:?}")]
     UnknownId(String),
     #[error("it has not executed, and nothing on the ledger has ended it")]
@@ -77,10 +87,14 @@ impl Error {
     pub fn get_code(&self) -> Option<ErrorCode> {
         Some(match self {
             Self::Client(error) => return error.get_code(),
-            Self::AfterMerge { cause, .. } => return cause.get_code(),
+            Self::AfterMerge { cause, .. } | Self::InvalidRow { cause, .. } => {
+                return cause.get_code();
+            }
             Self::Store(_) | Self::OtherLedger { .. } => ErrorCode::Internal,
             Self::InvalidRequest(_) | Self::KeyRequired => ErrorCode::MalformedRequest,
-            Self::Unreported { .. } | Self::PossibleRepeat { .. } => ErrorCode::DuplicatePayment,
+            Self::Unreported { .. } | Self::PossibleRepeat { .. } | Self::UnnamedRepeat { .. } => {
+                ErrorCode::DuplicatePayment
+            }
             Self::KeyReused { .. } => ErrorCode::IdempotencyKeyReused,
             Self::LinkUnfunded { .. } => ErrorCode::InsufficientBalance,
             Self::UnknownId(_) => ErrorCode::NotFound,

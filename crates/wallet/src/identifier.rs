@@ -2,6 +2,8 @@
 
 use tovana_protocol::Salt;
 
+use crate::legacy::GENERATED_NAME_PREFIX;
+
 pub(crate) const WITHDRAWAL_PREFIX: &str = "withdrawal-";
 pub(crate) const DEPOSIT_PREFIX: &str = "deposit-";
 pub(crate) const BASE_PAYMENT_PREFIX: &str = "base-";
@@ -27,7 +29,8 @@ pub(crate) fn parse_transfer_id(id: &str) -> Option<(u64, Salt)> {
 /// another store, it would pay again.
 pub(crate) fn is_local_id(id: &str) -> bool {
     let prefixes = [UNKEYED_PREFIX, DEPOSIT_PREFIX, BASE_PAYMENT_PREFIX];
-    id.starts_with(LEGACY_PREFIX) || prefixes.iter().any(|prefix| has_generated_form(id, prefix))
+    [LEGACY_PREFIX, GENERATED_NAME_PREFIX].iter().any(|prefix| id.starts_with(prefix))
+        || prefixes.iter().any(|prefix| has_generated_form(id, prefix))
 }
 
 fn has_generated_form(id: &str, prefix: &str) -> bool {
@@ -36,7 +39,8 @@ fn has_generated_form(id: &str, prefix: &str) -> bool {
 
 /// Whether the wallet has chosen `id`, so that the user may never have seen it.
 pub(crate) fn is_generated_id(id: &str) -> bool {
-    is_local_id(id)
+    // A released wallet stored a paid payroll without a name like a named one, so it needs no report.
+    (is_local_id(id) && !id.starts_with(GENERATED_NAME_PREFIX))
         || parse_transfer_id(id).is_some()
         || [WITHDRAWAL_PREFIX, LINK_PREFIX].iter().any(|prefix| has_generated_form(id, prefix))
 }

@@ -47,7 +47,9 @@ impl From<&Error> for ErrorFields {
     fn from(error: &Error) -> Self {
         let code = match error {
             Error::Client(error) => return error.into(),
-            Error::AfterMerge { cause, .. } => &Self::from(&**cause).code,
+            Error::AfterMerge { cause, .. } | Error::InvalidRow { cause, .. } => {
+                &Self::from(&**cause).code
+            }
             Error::Store(_) => "storage",
             Error::InvalidRequest(_) => "invalid_argument",
             Error::NonceHeld { .. } => "unfinished",

@@ -214,6 +214,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         {
             return Err(Error::KeyReused { id: record.id });
         }
+        let is_new = matches!(origin, Origin::Request) && record.list_states().all(State::is_due);
+        if request.is_file && is_new && !request.allows_equal {
+            Box::pin(self.check_unnamed_files(&record, &request.rows, account.nonce)).await?;
+        }
         Ok(Plan { quote, record, origin, account: (account, self.transport.get_time()) })
     }
 

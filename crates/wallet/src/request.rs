@@ -54,7 +54,10 @@ pub struct Request {
     pub fee: Option<Amount>,
     /// The limit for all base fees of a deposit.
     pub max_fee: Option<Amount>,
-    /// Whether a request without a key is a new payment even if it equals an unfinished one.
+    /// Whether the rows come from a user's file, which an earlier release may have paid without a name.
+    pub is_file: bool,
+    /// Whether this is a new payment even if it has no key and equals an unfinished one, or is a file
+    /// whose rows equal payments without a name.
     pub allows_equal: bool,
     /// Whether era 1, whose ledger has no keys, accepts `key` as an identifier in the store alone.
     /// Another store then pays the same key again.
@@ -88,9 +91,19 @@ pub(crate) fn check_reference(reference: &str) -> Result<(), ClientError> {
 
 impl Request {
     pub fn new(kind: Kind, rows: Vec<Terms>) -> Self {
-        let (key, is_whole_balance, fee, max_fee, allows_equal, allows_local_key) =
+        let (key, is_whole_balance, fee, max_fee, is_file, allows_equal, allows_local_key) =
             Default::default();
-        Self { kind, rows, key, is_whole_balance, fee, max_fee, allows_equal, allows_local_key }
+        Self {
+            kind,
+            rows,
+            key,
+            is_whole_balance,
+            fee,
+            max_fee,
+            is_file,
+            allows_equal,
+            allows_local_key,
+        }
     }
 
     /// Makes the checks that need no ledger. `account` is the wallet's address.
@@ -118,14 +131,21 @@ impl Request {
             ("reference", !rows[0].reference.is_empty() && spends_coins),
         ];
         refuse_fields(kind, &unsupported_fields)?;
-        for terms in rows {
-            if terms.amount == Amount::ZERO && !self.is_whole_balance {
-                return Err(ClientError::InvalidAmount(terms.amount).into());
-            }
-            check_reference(&terms.reference)?;
-            check_payee(kind, &terms.payee, account)?;
+        for (index, terms) in rows.iter().enumerate() {
+            self.check_row(terms, account).map_err(|cause| match rows.len() {
+                1 => cause,
+                _ => Error::InvalidRow { index, cause: cause.into() },
+            })?;
         }
         Ok(())
+    }
+
+    fn check_row(&self, terms: &Terms, account: Address) -> Result<(), Error> {
+        if terms.amount == Amount::ZERO && !self.is_whole_balance {
+            return Err(ClientError::InvalidAmount(terms.amount).into());
+        }
+        check_reference(&terms.reference)?;
+        check_payee(self.kind, &terms.payee, account)
     }
 }
 

@@ -103,7 +103,25 @@ async fn use_released_wallet(first_era: Era) -> Result<()> {
         leave_ledger(&payee, "exit", STARTING_BALANCE + 321),
     )?;
     payer.run_command(&["deposit", "20000"]).await?;
-    payer.wait_for_balance("balance", STARTING_BALANCE - debit - AMOUNT - fee + 20_000).await
+    payer.wait_for_balance("balance", STARTING_BALANCE - debit - AMOUNT - fee + 20_000).await?;
+    check_unnamed_payroll(&devnet, &release, &address).await
+}
+
+/// The released wallet pays a file without a name, and this one is given it under a name.
+async fn check_unnamed_payroll(devnet: &Devnet, release: &Release, payee: &str) -> Result<()> {
+    let (released, _) = ReleasedWallet::create(devnet, release, 2).await?;
+    let file = devnet.config.directory.join("unnamed.csv");
+    std::fs::write(&file, format!("recipient,amount\n{payee},40\n{payee},50\n"))?;
+    let file = format!("--file={}", file.display());
+    released.run_command(&["send", &file]).await?;
+    let wallet = ReleasedWallet { executable: env!("CARGO_BIN_EXE_tovana").into(), ..released };
+    let error = wallet.run_command(&["send", &file, "--name=may"]).await.unwrap_err();
+    ensure!(error.to_string().contains("an earlier release may have paid this file"), "{error}");
+    for options in [&["--name=june", "--new"][..], &["--name=july"]] {
+        let result = wallet.run_command(&[&["send", &file], options].concat()).await?;
+        ensure!(result["paid_count"] == 2, "{options:?} printed {result}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

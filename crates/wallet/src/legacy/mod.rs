@@ -3,6 +3,7 @@
 //! `id` is the user's key or name if the work has one, and otherwise starts with `legacy-`.
 
 mod transfers;
+mod unnamed_files;
 
 use bitcoin::Transaction;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,16 @@ use tovana_protocol::{
 
 use crate::chain::Chain;
 use crate::{Attempt, BaseFunding, Kind, Method, Payee, Proof, Record, Row, State, Terms};
+
+/// Starts the name that a released wallet generated for a payroll without one.
+pub const GENERATED_NAME_PREFIX: &str = "unnamed-rows-";
+/// Starts the identifier of any other imported work that had no name.
+pub const UNNAMED_PREFIX: &str = "legacy-unnamed-";
+
+/// Whether `id` is that of imported work to which the user gave no name.
+pub fn is_unnamed_id(id: &str) -> bool {
+    [UNNAMED_PREFIX, GENERATED_NAME_PREFIX].iter().any(|prefix| id.starts_with(prefix))
+}
 
 /// A stored transfer, or one row of a stored payroll.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]

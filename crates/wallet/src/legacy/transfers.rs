@@ -126,7 +126,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             }
         }
         if search.foreign_nonces.is_none() {
-            search.foreign_nonces = Some(self.list_foreign_nonces(&record.id).await?);
+            // In era 1, equal transfers with one nonce are one operation, which pays only one of them.
+            let is_foreign = |it: &Record| it.id != record.id && it.get_kind() == Kind::Transfer;
+            search.foreign_nonces = Some(self.list_paid_nonces(is_foreign).await?);
         }
         own_nonces.extend(search.foreign_nonces.iter().flatten());
         let own_key = IdempotencyKey::from_text(&record.id).ok();
@@ -198,10 +200,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         Ok(())
     }
 
-    /// In era 1, equal transfers with one nonce are one operation, which pays only one of them.
-    async fn list_foreign_nonces(&self, id: &str) -> Result<HashSet<u64>, Error> {
+    /// Lists the nonces of the paid rows of the stored records for which `is_selected` holds.
+    pub(super) async fn list_paid_nonces(
+        &self,
+        is_selected: impl Fn(&Record) -> bool,
+    ) -> Result<HashSet<u64>, Error> {
         let mut records = self.engine.store.list_records(None, usize::MAX).await?;
-        records.retain(|record| record.id != id && record.get_kind() == Kind::Transfer);
+        records.retain(is_selected);
         let get_nonce =
             |state: &State| if let State::Paid(proof) = state { proof.nonce } else { None };
         Ok(records.iter().flat_map(Record::list_states).filter_map(get_nonce).collect())

@@ -353,6 +353,20 @@ fn withdrawal_is_paid_without_the_operators() {
 }
 
 #[test]
+fn invalid_row_of_a_batch_is_named_by_its_index() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        let mut request = build_request(Kind::Transfer, Some("may"), 3);
+        request.rows[1].amount.0 = 0;
+        let error = fixture.pay(request).await.unwrap_err();
+        assert!(
+            error.to_string().starts_with("the row at index 1 is invalid: amount 0"),
+            "{error}"
+        );
+        assert_eq!(error.get_code(), Some(tovana_client::api::ErrorCode::InvalidAmount));
+    });
+}
+
+#[test]
 fn era_1_refuses_keys_and_files() {
     Fixture::run(Era::One, async |fixture| {
         for (kind, row_count) in [(Kind::Transfer, 1), (Kind::Transfer, 2), (Kind::Withdrawal, 1)] {

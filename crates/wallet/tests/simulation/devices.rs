@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use tovana_keys::Keys;
 use tovana_protocol::{Address, BaseHeight, Era, NetworkId, Signature, SignedAction};
 use tovana_wallet::{
-    Engine, Error, Failure, Kind, MemoryStore, Outcome, Report, Request, Signer, Store as _,
+    Engine, Error, Failure, Kind, MemoryStore, Outcome, Report, Signer, Store as _,
 };
 
 use crate::fixture::{BALANCE, Fixture, assert_paid, build_request};
@@ -140,20 +140,6 @@ fn released_wallets_payroll_with_one_paid_row_is_open_on_another_device() {
         begin_unmarked_payroll(fixture).await;
         let report = fixture.start_engine(&MemoryStore::default()).lookup("may").await.unwrap();
         assert!(matches!(report.outcome, Outcome::Open(_)), "the payroll is shown as paid");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the payroll is paid again")]
-fn payroll_of_era_1_is_not_paid_again_under_its_name_on_another_device() {
-    Fixture::run(Era::One, async |fixture| {
-        let request = build_request(Kind::Transfer, Some("may"), 1);
-        let local = Request { allows_local_key: true, ..request.clone() };
-        assert_paid(&fixture.pay(local).await.unwrap(), 1);
-        fixture.world.lock().upgrade_era();
-        assert_paid(&fixture.pay(request.clone()).await.unwrap(), 0);
-        drop(fixture.pay_elsewhere(request.clone()).await);
-        assert_eq!(fixture.count_executions(&request.rows[0]), 1, "the payroll is paid again");
     });
 }
 

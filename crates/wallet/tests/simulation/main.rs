@@ -10,6 +10,7 @@ mod links;
 mod pipeline;
 mod process;
 mod schedule;
+mod unnamed_files;
 mod users;
 mod world;
 

@@ -8,7 +8,7 @@ use tovana_spreadsheet::parse_amount;
 use tovana_wallet::{Kind, Payee, Request, Terms};
 
 use super::options::IdentityOptions;
-use super::payment::{Presentation, pay_request};
+use super::payment::pay_request;
 use super::session::Session;
 use crate::base_address::{format_base_address, parse_base_address};
 
@@ -41,7 +41,7 @@ pub async fn send_coins(session: &Session, arguments: SendArguments) -> anyhow::
     let rows = vec![Terms::new(Payee::Base(address), amount.unwrap_or_default())];
     let request =
         Request { fee, is_whole_balance: all, ..identity.build_request(Kind::BasePayment, rows) };
-    pay_request(session, &session.open_engine().await?, request, Presentation::default()).await
+    pay_request(session, &session.open_engine().await?, request, false).await
 }
 
 pub fn show_descriptor(session: &Session) -> anyhow::Result<()> {

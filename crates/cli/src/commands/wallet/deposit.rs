@@ -11,7 +11,7 @@ use tovana_spreadsheet::parse_amount;
 use tovana_wallet::{Kind, Payee, Record, Request, Terms};
 
 use super::options::IdentityOptions;
-use super::payment::{Presentation, pay_request};
+use super::payment::pay_request;
 use super::session::Session;
 use crate::base_address::parse_base_address;
 
@@ -70,7 +70,7 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
     let request =
         Request { fee, max_fee: limits.max_fee, ..identity.build_request(Kind::Deposit, rows) };
     limits.apply_trust(&session.get_client()?).await;
-    pay_request(session, &session.open_engine().await?, request, Presentation::default()).await
+    pay_request(session, &session.open_engine().await?, request, false).await
 }
 
 impl Limits {

@@ -67,6 +67,10 @@ pub fn explain_refusal(error: Error) -> anyhow::Error {
             "nothing was sent (to correct a payment, `cancel` it, and send what is unpaid under a \
              new name)"
         }
+        Error::UnnamedRepeat { .. } => {
+            "nothing was sent (if `tovana wallet statement` shows these rows as paid, remove them; if \
+             the file is another payment, pass --new)"
+        }
         Error::Client(ClientError::FeeExceedsAmount { .. }) => {
             "nothing was sent (try again later, or pass --fee)"
         }

@@ -17,7 +17,9 @@ use serde::de::IgnoredAny;
 use tovana_client::IdempotencyKey;
 use tovana_protocol::{Amount, Digest};
 use tovana_storage::list_directory;
-use tovana_wallet::legacy::{self, SignedWithdrawal, TransferEntry};
+use tovana_wallet::legacy::{
+    self, GENERATED_NAME_PREFIX, SignedWithdrawal, TransferEntry, UNNAMED_PREFIX, is_unnamed_id,
+};
 use tovana_wallet::{Record, Request, SqliteStore, Store as _};
 
 use super::error::quote_argument;
@@ -39,9 +41,6 @@ const IMPORTED_PATHS: [&str; 10] = [
     "account/revocation_nonces.json",
     "account/transfer_nonces.json",
 ];
-const GENERATED_NAME_PREFIX: &str = "unnamed-rows-";
-/// Marks a record whose command had no key, so that no later request can name it.
-const UNNAMED_PREFIX: &str = "legacy-unnamed-";
 
 #[derive(Deserialize)]
 struct Payroll {
@@ -232,11 +231,9 @@ fn convert_withdrawals(stored: Withdrawals, digest: &str) -> Vec<Record> {
 pub async fn check_imported_payments(store: &SqliteStore, request: &Request) -> anyhow::Result<()> {
     let payees: HashSet<_> = request.rows.iter().map(|terms| terms.payee).collect();
     for record in store.list_unfinished().await? {
-        let is_unnamed =
-            [UNNAMED_PREFIX, GENERATED_NAME_PREFIX].iter().any(|it| record.id.starts_with(it));
         let argument = quote_argument(&record.id);
         ensure!(
-            !is_unnamed
+            !is_unnamed_id(&record.id)
                 || record.is_cancelling
                 || request.allows_equal
                 || request.key.as_ref() == Some(&record.id)

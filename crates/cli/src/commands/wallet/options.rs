@@ -13,8 +13,9 @@ pub struct IdentityOptions {
     /// Pay once under this key, however often and wherever the command runs.
     #[arg(long, visible_alias = "name", value_name = "TEXT")]
     pub idempotency_key: Option<String>,
-    /// Make a second payment, although an equal one is unfinished.
-    #[arg(long, conflicts_with = "idempotency_key")]
+    /// Make a second payment, although an equal one without a name is unfinished, or may have paid
+    /// this file. A repeat under --name is still paid once.
+    #[arg(long)]
     pub new: bool,
 }
 
@@ -31,13 +32,13 @@ pub struct ReferenceOption {
 pub struct FileOptions {
     /// Pay each row of this CSV, once for each --name. Its columns are amount, and recipient for
     /// `send` or destination for `withdraw`.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["amount", "all", "new"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["amount", "all"])]
     pub file: Option<PathBuf>,
     /// Read "1,500" or "1.500" in the file as 1500. Without it, such an amount is an error.
-    #[arg(long, value_name = "CHARACTER", requires = "file", conflicts_with_all = ["amount", "all", "new"], value_parser = parse_separator)]
+    #[arg(long, value_name = "CHARACTER", requires = "file", conflicts_with_all = ["amount", "all"], value_parser = parse_separator)]
     thousands_separator: Option<char>,
     /// Take each row's public reference from this column.
-    #[arg(long, value_name = "NAME", requires = "file", conflicts_with_all = ["amount", "all", "new", "reference"], value_parser = parse_column_name)]
+    #[arg(long, value_name = "NAME", requires = "file", conflicts_with_all = ["amount", "all", "reference"], value_parser = parse_column_name)]
     reference_column: Option<String>,
 }
 

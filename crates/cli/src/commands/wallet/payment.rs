@@ -9,23 +9,17 @@ use super::progress::ProgressPrinter;
 use super::report::{Context, format_transfer_row, print_report};
 use super::session::Session;
 
-#[derive(Clone, Copy, Default)]
-pub struct Presentation {
-    pub is_file: bool,
-    pub is_dry_run: bool,
-}
-
 pub async fn pay_request(
     session: &Session,
     engine: &SqliteEngine,
     request: Request,
-    Presentation { is_file, is_dry_run }: Presentation,
+    is_dry_run: bool,
 ) -> anyhow::Result<()> {
     // Every other kind waits for base blocks, or for a watcher that does not answer.
     let is_bounded = request.kind == Kind::Transfer;
     session.timer.extend_for_rows(request.rows.len());
     check_imported_payments(engine.get_store(), &request).await?;
-    let key = request.key.clone();
+    let (key, is_file) = (request.key.clone(), request.is_file);
     let plan = match session.timer.run_if(is_bounded, engine.prepare(request)).await.flatten() {
         Ok(plan) => plan,
         Err(error) => return Err(explain_failed_plan(engine, key, error).await?),

@@ -9,7 +9,7 @@ use tovana_wallet::{Kind, Payee, PaymentRequest, Request};
 
 use super::error::explain_refusal;
 use super::options::{FileOptions, IdentityOptions, ReferenceOption};
-use super::payment::{Presentation, pay_request};
+use super::payment::pay_request;
 use super::session::Session;
 
 #[derive(clap::Args)]
@@ -54,16 +54,15 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
         "recipient",
         parse_payee,
     )?;
-    let presentation = Presentation { is_file: rows.is_some(), is_dry_run: dry_run };
     let request = match rows {
-        Some(rows) => identity.build_request(Kind::Transfer, rows),
+        Some(rows) => Request { is_file: true, ..identity.build_request(Kind::Transfer, rows) },
         None => {
             let payee = recipient.context("expected RECIPIENT or --file")?;
             let network_id = *session.get_client()?.get_network_id();
             build_single(&network_id, &payee, (amount, all), &identity, reference)?
         }
     };
-    pay_request(session, &session.open_connected_engine().await?, request, presentation).await
+    pay_request(session, &session.open_connected_engine().await?, request, dry_run).await
 }
 
 /// An option may add to what `payee` requests, and never changes it.

@@ -12,7 +12,7 @@ use tovana_wallet::{
 
 use super::error::{PaymentError, PaymentState};
 use super::options::{FileOptions, IdentityOptions, ReferenceOption};
-use super::payment::{Presentation, pay_request};
+use super::payment::pay_request;
 use super::receipts::load_newest_receipt;
 use super::resume::{follow_plan, is_withdrawal, resume_record};
 use super::session::Session;
@@ -70,9 +70,9 @@ pub async fn start_withdrawal(
     let parse_payee = |text: &str| Ok(Payee::Base(parse_base_address(text)?));
     let label = (&options.identity, &options.reference);
     let rows = file.read_payments(&session.get_client()?, label, "destination", parse_payee)?;
-    let presentation = Presentation { is_file: rows.is_some(), is_dry_run: dry_run };
+    request.is_file = rows.is_some();
     (request.rows, request.is_whole_balance) = (rows.unwrap_or(request.rows), all);
-    pay_request(session, &session.open_engine().await?, request, presentation).await
+    pay_request(session, &session.open_engine().await?, request, dry_run).await
 }
 
 pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::Result<()> {
@@ -89,7 +89,7 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
         }
         request.allows_equal = true;
     }
-    pay_request(session, &engine, request, Presentation::default()).await
+    pay_request(session, &engine, request, false).await
 }
 
 /// Posts the unfinished withdrawals. Returns `false` if there is none, or if all stay open: ending
