@@ -211,8 +211,13 @@ impl BlockStore {
     /// empty the backlog need no such block.
     async fn wait_for_capacity(&self, id: BlockId) {
         if id.view > self.finalized_view.load(Ordering::Relaxed) {
-            self.chain.wait_for_view(|head| !self.is_backlog_full(head)).await;
+            self.wait_for_backlog().await;
         }
+    }
+
+    /// Returns once the backlog is below its limits.
+    pub async fn wait_for_backlog(&self) {
+        self.chain.wait_for_view(|head| !self.is_backlog_full(head)).await;
     }
 
     fn is_backlog_full(&self, head: &crate::View) -> bool {

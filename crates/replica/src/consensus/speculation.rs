@@ -169,6 +169,8 @@ impl Speculation {
         &self,
         id: BlockId,
     ) -> Result<Option<Verdict<Arc<Executed>>>, StoreError> {
+        // A lagging leader would otherwise fetch every block since its head, in each of its terms.
+        self.blocks.wait_for_backlog().await;
         while let Some(ancestry) = self.fetch_ancestry(id).await {
             if ancestry.blocks.is_empty() {
                 return Ok(Some(Ok(self.get_head(&ancestry.head))));
