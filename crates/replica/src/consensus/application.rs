@@ -58,7 +58,9 @@ impl Application {
             0 => None,
             _ => self.speculation.blocks.fetch_briefly(parent_id).await,
         };
-        let (timestamp_ms, (state, segments)) = self.wait_for_body(&parent, start, leaders).await?;
+        let interval = leaders.get_block_interval(context.view());
+        let (timestamp_ms, (state, segments)) =
+            self.wait_for_body(&parent, start, interval).await?;
         let parent_state = parent.get_commitment().await;
         let Some(exclusions) = leaders.propose_exclusions(context.view(), parent_block.as_deref())
         else {
@@ -85,13 +87,13 @@ impl Application {
         Ok(self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await)
     }
 
-    /// Paces blocks: operations wait for the pacemaker's interval, imports alone for twice that, and
+    /// Paces blocks: operations wait for `interval`, imports alone for twice that, and
     /// an empty block for `idle_interval_ms`. Returns the block's timestamp too.
     async fn wait_for_body(
         &self,
         parent: &Executed,
         start: Instant,
-        leaders: &Leaders,
+        interval: Duration,
     ) -> Result<(u64, Body), StoreError> {
         let tuning = &self.chain.tuning;
         let parent_age_ms = get_unix_time_ms().saturating_sub(parent.header.timestamp_ms);
@@ -100,8 +102,7 @@ impl Application {
                 Instant::now() + Duration::from_millis(interval_ms.saturating_sub(parent_age_ms));
             deadline.min(start + Duration::from_millis(tuning.idle_interval_ms))
         };
-        let paced_ms = leaders.pacemaker.lock().get_block_interval().as_millis() as u64;
-        let interval_ms = paced_ms.max(tuning.block_interval_ms);
+        let interval_ms = tuning.block_interval_ms.max(interval.as_millis() as u64);
         let operation_deadline = get_deadline(interval_ms);
         let import_deadline = get_deadline(2 * interval_ms);
         let idle_deadline = get_deadline(tuning.idle_interval_ms);

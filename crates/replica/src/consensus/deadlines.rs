@@ -12,7 +12,7 @@ use borsh::BorshDeserialize;
 use commonware_consensus::types::View;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{Receiver, Recipients, Sender as _};
+use commonware_p2p::{CheckedSender as _, LimitedSender, Receiver, Recipients, Sender as _};
 use commonware_utils::ordered::Quorum;
 use tovana_protocol::{decode, encode};
 
@@ -50,6 +50,7 @@ pub async fn enforce_deadlines(
             Ok(()) = views.changed() => {}
             () = runtime::sleep_until(check_time) => {
                 check_time = Instant::now() + CHECK_INTERVAL;
+                record_connections(leaders, &mut sender);
                 check_leader(chain, leaders, speculation);
             }
         }
@@ -63,11 +64,14 @@ pub async fn enforce_deadlines(
             chain.metrics.is_voting.set(participation.is_voting(chain).into());
         }
         // The view changes only under this lock, so the next leader's term cannot end by mistake.
-        let pacemaker = leaders.pacemaker.lock();
+        let mut pacemaker = leaders.pacemaker.lock();
         let (terms, view) = (pacemaker.list_own_objections(), *views.borrow());
         let is_due =
             |(ended, time): (View, Instant)| ended != view || time.elapsed() >= RETRY_INTERVAL;
-        if pacemaker.is_term_over() && last_expiry.is_none_or(is_due) {
+        let has_proposal =
+            || speculation.blocks.find_first_arrival(|it| it == view.get()).is_some();
+        if pacemaker.should_nullify(has_proposal, Instant::now()) && last_expiry.is_none_or(is_due)
+        {
             last_expiry = Some((view, Instant::now()));
             leaders.clock.set_expired(true);
         }
@@ -81,6 +85,15 @@ pub async fn enforce_deadlines(
             sent = Some((terms, report));
         }
     }
+}
+
+/// The library resolves [`Recipients::All`] to the peers that are connected.
+fn record_connections(leaders: &Leaders, sender: &mut impl LimitedSender<PublicKey = PublicKey>) {
+    let Ok(peers) = sender.check(Recipients::All).map(|checked| checked.recipients()) else {
+        return;
+    };
+    let indexes = peers.iter().filter_map(|peer| leaders.scheme.participants().index(peer));
+    leaders.pacemaker.lock().record_connections(indexes.map(usize::from).collect());
 }
 
 fn check_leader(chain: &Chain, leaders: &Leaders, speculation: &Speculation) {

@@ -24,6 +24,7 @@ use super::exclusions::Exclusions;
 use super::pacemaker::Pacemaker;
 use super::session::TERM_LENGTH;
 use super::{Block, Scheme};
+use crate::get_unix_time_ms;
 use crate::runtime::{self, Instant};
 
 const SUPPORT_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -178,6 +179,10 @@ impl Leaders {
             self.record_final_block(block);
         }
         let mut pacemaker = self.pacemaker.lock();
+        if let (Activity::Certification(_), Some(block)) = (activity, &block) {
+            let age_ms = get_unix_time_ms().saturating_sub(block.header.timestamp_ms);
+            pacemaker.set_certification_age(Duration::from_millis(age_ms));
+        }
         let next_view = payload.map_or(view.next_term_start(TERM_LENGTH), |_| view.next());
         match payload {
             // A finalization repeats what the certification said, unless this node is behind.
@@ -239,6 +244,13 @@ impl Leaders {
         for (operator, _) in keys.filter(|(_, key)| !online.contains(key)) {
             self.pacemaker.lock().presume_offline(operator);
         }
+    }
+
+    /// Returns the least time between the block of `view` and its parent.
+    pub fn get_block_interval(&self, view: View) -> Duration {
+        let is_handoff = view.is_term_start(TERM_LENGTH) && *self.current_view.borrow() < view;
+        let pacemaker = self.pacemaker.lock();
+        if is_handoff { pacemaker.get_handoff_interval() } else { pacemaker.get_block_interval() }
     }
 
     pub fn trusts_predecessor(&self, view: View) -> bool {

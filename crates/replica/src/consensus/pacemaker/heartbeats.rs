@@ -4,14 +4,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::OperatorSet;
 use crate::runtime::Instant;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(700);
+/// Applies while a term fails, and in the next one. Operators often fail together, and each further
+/// dead leader would otherwise add the rest of [`HEARTBEAT_TIMEOUT`] to the same pause.
+pub const SHORT_HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub struct Heartbeats {
     last_arrivals: Vec<Option<Instant>>,
+    /// The operators that have had a connection to this node at some time.
+    once_connected: BTreeSet<usize>,
     offline_operators: Vec<usize>,
     lagging_operators: BTreeSet<usize>,
 }
@@ -20,6 +26,7 @@ impl Heartbeats {
     pub fn new(operator_count: usize, now: Instant) -> Self {
         Self {
             last_arrivals: vec![Some(now); operator_count],
+            once_connected: BTreeSet::new(),
             offline_operators: Vec::new(),
             lagging_operators: BTreeSet::new(),
         }
@@ -31,6 +38,15 @@ impl Heartbeats {
 
     pub fn forget_arrival(&mut self, operator: usize) {
         self.last_arrivals[operator] = None;
+    }
+
+    /// An operator whose connection has closed is offline until its next heartbeat. The kernel closes
+    /// the connections of a process that exits, so this detects a crash without a timeout.
+    pub fn record_connections(&mut self, connected: OperatorSet) {
+        self.once_connected.extend(connected.list_members());
+        for &operator in self.once_connected.iter().filter(|it| !connected.contains(**it)) {
+            self.last_arrivals[operator] = None;
+        }
     }
 
     /// If half seem offline, the fault is in this node or its connections, so nobody is blamed.

@@ -5,7 +5,7 @@
 //!   whose blocks are empty or nearly so.
 //! - **Slow voters.** A leader is not blamed for the time that its voters need. See [`finality`].
 //! - **Agreement.** A term is over once more than a third object to it, so one of them is honest.
-//! - **Heartbeats.** A leader that sends none is skipped without a timeout.
+//! - **Heartbeats.** A leader that sends none, or whose connection has closed, is skipped without a timeout.
 //! - **Exclusion.** This node suspects offline operators, those that report a lag in their
 //!   commits, and for some turns those whose term failed under load. An operator that a quorum suspects leaves the schedule. See [`suspicions`].
 //! - **Backoff.** When most terms time out, the timeouts are too short for the load or the network.
@@ -32,7 +32,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use self::backoff::{Backoff, MAX_SLOWDOWN};
 use self::finality::Finality;
 pub use self::heartbeats::HEARTBEAT_INTERVAL;
-use self::heartbeats::{HEARTBEAT_TIMEOUT, Heartbeats};
+use self::heartbeats::{HEARTBEAT_TIMEOUT, Heartbeats, SHORT_HEARTBEAT_TIMEOUT};
 use self::penalties::Penalties;
 use self::suspicions::{SUPPORT_LIFETIME, Suspicions};
 use super::exclusions::{Exclusions, OperatorSet, count_tolerated_faults};
@@ -56,7 +56,7 @@ const BACKLOG_PER_SLOWDOWN: usize = 4_096;
 const MAX_BACKLOG_SLOWDOWN: usize = 4;
 /// The proposal, the notarize vote and the finalize vote each wait for a sync.
 const SYNCS_PER_TIMEOUT: u32 = 3;
-/// For this many turns after one of its terms failed, this node does not rely on its predecessor.
+/// For this many turns after a failed handoff, this node does not rely on its predecessor.
 const DISTRUST_TURNS: u64 = 64;
 
 /// Beyond this, a longer interval adds more latency than it saves, unless the voters fall behind.
@@ -99,6 +99,8 @@ struct Term {
     /// Whether this node objected to it from the start.
     is_skipped: bool,
     start: Instant,
+    /// When more than a third first objected to it.
+    end: Option<Instant>,
     /// When its leader last certified operations, or else `start`.
     last_certification: Instant,
     /// When operations last became final, or else `start`.
@@ -107,6 +109,8 @@ struct Term {
     last_finalization: Instant,
     max_finalization_interval: Duration,
     has_failed: bool,
+    /// Whether the term before it was nullified.
+    follows_failure: bool,
 }
 
 impl Term {
@@ -115,11 +119,13 @@ impl Term {
             index,
             is_skipped,
             start,
+            end: None,
             last_certification: start,
             last_progress: start,
             last_finalization: start,
             max_finalization_interval: Duration::ZERO,
             has_failed: false,
+            follows_failure: false,
         }
     }
 }
@@ -139,10 +145,13 @@ pub struct Pacemaker {
     last_operations: Option<Instant>,
     penalties: Penalties,
     suspicions: Suspicions,
-    last_own_failure: Option<u64>,
+    /// The last term of this node that failed together with the one before it.
+    last_failed_handoff: Option<u64>,
     heartbeats: Heartbeats,
     backoff: Backoff,
     finality: Finality,
+    /// The time from the timestamp of the last certified block until this node certified it.
+    certification_age: Duration,
     /// The oldest final view that this node is known to lack in its log, and since when.
     awaited_commit: (u64, Instant),
     last_own_lag: Option<Instant>,
@@ -170,10 +179,11 @@ impl Pacemaker {
             penalties: Penalties::new(owners.len()),
             suspicions: Suspicions::new(owners.len()),
             last_operations: None,
-            last_own_failure: None,
+            last_failed_handoff: None,
             heartbeats: Heartbeats::new(owners.len(), now),
             backoff: Backoff::new(now),
             finality: Finality::default(),
+            certification_age: Duration::ZERO,
             awaited_commit: (0, now),
             last_own_lag: None,
             disk_slowdown: 1,
@@ -192,6 +202,18 @@ impl Pacemaker {
     pub fn get_block_interval(&self) -> Duration {
         let delay = self.finality.get_delay();
         delay.min(ADAPTIVE_BLOCK_INTERVAL).max(delay / MAX_BLOCKS_PER_FINALITY_DELAY)
+    }
+
+    /// Returns the least time between a term's first block and its uncertified parent. The engine
+    /// allows the second block only once this node has certified that parent, so the first one divides
+    /// that wait evenly. A faulty predecessor sets its own timestamps, and so the result has a limit.
+    pub fn get_handoff_interval(&self) -> Duration {
+        let interval = self.get_block_interval();
+        (self.certification_age / 2).clamp(interval, 2 * interval)
+    }
+
+    pub fn set_certification_age(&mut self, age: Duration) {
+        self.certification_age = age;
     }
 
     pub fn set_sync_duration(&mut self, duration: Duration) {
@@ -261,7 +283,7 @@ impl Pacemaker {
         let distrust_terms = DISTRUST_TURNS * self.schedule.count_operators() as u64;
         self.schedule.count_operators() > 1
             && !self.has_leader_failed(term.saturating_sub(1))
-            && self.last_own_failure.is_none_or(|failure| term > failure + distrust_terms)
+            && self.last_failed_handoff.is_none_or(|failure| term > failure + distrust_terms)
     }
 
     pub fn enter_term(&mut self, index: u64, now: Instant) {
@@ -275,7 +297,8 @@ impl Pacemaker {
         }
         self.objections.retain(|term, _| *term >= index);
         let is_skipped = self.should_skip(index);
-        self.term = Term::new(index, is_skipped, now);
+        let follows_failure = self.term.has_failed;
+        self.term = Term { follows_failure, ..Term::new(index, is_skipped, now) };
     }
 
     pub fn record_operations(&mut self, term: u64, operation_count: usize, now: Instant) {
@@ -324,9 +347,15 @@ impl Pacemaker {
         self.heartbeats.forget_arrival(operator);
     }
 
+    pub fn record_connections(&mut self, connected: OperatorSet) {
+        self.heartbeats.record_connections(connected);
+    }
+
     pub fn detect_offline_operators(&mut self, now: Instant) {
         self.heartbeats.record_arrival(self.own_index, now);
-        self.heartbeats.detect_offline(HEARTBEAT_TIMEOUT * self.get_network_slowdown(), now);
+        let is_failing = self.term.follows_failure || self.is_opposed(self.term.index);
+        let timeout = if is_failing { SHORT_HEARTBEAT_TIMEOUT } else { HEARTBEAT_TIMEOUT };
+        self.heartbeats.detect_offline(timeout * self.get_network_slowdown(), now);
         self.record_report(self.own_index, self.build_report(now), now);
     }
 
@@ -340,7 +369,19 @@ impl Pacemaker {
         terms.filter(|term| self.is_opposed(*term)).collect()
     }
 
-    pub fn is_term_over(&self) -> bool {
+    /// Whether this node should vote to nullify its current view. The blocks that an offline leader
+    /// sent earlier get one timeout to be certified. A vote to nullify would keep them from becoming
+    /// final until the next leader's first block.
+    pub fn should_nullify(&mut self, has_proposal: impl FnOnce() -> bool, now: Instant) -> bool {
+        if !self.is_term_over() {
+            return false;
+        }
+        let end = *self.term.end.get_or_insert(now);
+        let has_left = !self.term.is_skipped && self.should_skip(self.term.index);
+        !(has_left && now < end + self.base_timeout * self.get_slowdown() && has_proposal())
+    }
+
+    fn is_term_over(&self) -> bool {
         let objectors = self.objections.get(&self.term.index).into_iter().flatten();
         let other_count = objectors.filter(|operator| **operator != self.own_index).count();
         other_count + usize::from(self.is_opposed(self.term.index)) > self.count_tolerated_faults()
@@ -387,10 +428,10 @@ impl Pacemaker {
         let is_timeout =
             now >= self.term.start + self.base_timeout * slowdown && !self.has_leader_failed(term);
         if self.last_operations.is_some_and(|time| now < time + LOAD_MEMORY * slowdown) {
-            if self.schedule.get_leader(term) == self.own_index {
-                self.last_own_failure = Some(term);
-            } else {
+            if self.schedule.get_leader(term) != self.own_index {
                 self.penalties.record_failure(self.schedule.get_leader(term), term);
+            } else if self.term.follows_failure {
+                self.last_failed_handoff = Some(term);
             }
         }
         if is_timeout {

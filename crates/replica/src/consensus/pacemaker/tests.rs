@@ -185,10 +185,66 @@ fn a_failure_without_load_penalizes_nobody() {
 
 #[test]
 fn a_leader_relies_only_on_a_predecessor_that_has_not_failed_it() {
-    for (failed_term, is_trusted) in [(5, true), (6, false), (7, false)] {
+    for (failed_terms, expected) in
+        [(5..6, [true, true]), (6..7, [false, true]), (7..8, [true, true]), (6..8, [false, false])]
+    {
         let mut fixture = Fixture::new();
-        fixture.fail_term(failed_term);
-        assert_eq!(fixture.pacemaker.trusts_predecessor(14), is_trusted);
+        failed_terms.for_each(|term| fixture.fail_term(term));
+        assert_eq!([14, 15].map(|term| fixture.pacemaker.trusts_predecessor(term)), expected);
+    }
+}
+
+#[test]
+fn a_closed_connection_skips_a_leader_until_its_next_heartbeat() {
+    let Fixture { mut pacemaker, now } = Fixture::new();
+    // Operator 6 has never connected, so it keeps the whole timeout.
+    for (connected, expected_terms) in [(1..6, vec![]), (1..5, vec![5]), (1..6, vec![5])] {
+        pacemaker.record_connections(connected.collect());
+        pacemaker.detect_offline_operators(now);
+        assert_eq!(pacemaker.list_own_objections(), expected_terms);
+    }
+    pacemaker.record_heartbeat(5, &[], now);
+    pacemaker.detect_offline_operators(now);
+    assert!(!pacemaker.should_skip(5));
+}
+
+#[test]
+fn only_the_proposals_of_a_leader_that_went_offline_delay_the_vote_to_nullify() {
+    for (connected, is_delayed) in [(1..7, false), (2..7, true)] {
+        let Fixture { mut pacemaker, now } = Fixture::new();
+        pacemaker.enter_term(1, now);
+        pacemaker.record_connections((1..7).collect());
+        pacemaker.record_connections(connected.collect());
+        pacemaker.detect_offline_operators(now);
+        (2..5).for_each(|operator| pacemaker.record_objection(1, operator));
+        assert_eq!(pacemaker.should_nullify(|| true, now), !is_delayed);
+        assert!(pacemaker.should_nullify(|| false, now));
+        assert!(pacemaker.should_nullify(|| true, now + TIMEOUT));
+    }
+}
+
+#[test]
+fn a_silent_leader_is_skipped_sooner_after_a_failed_term() {
+    for has_failed in [false, true] {
+        let mut fixture = Fixture::new();
+        let now = fixture.now + (SHORT_HEARTBEAT_TIMEOUT + HEARTBEAT_TIMEOUT) / 2;
+        if has_failed {
+            fixture.fail_term(1);
+        }
+        fixture.enter_term(2);
+        (3..7).for_each(|operator| fixture.pacemaker.record_heartbeat(operator, &[], now));
+        fixture.pacemaker.detect_offline_operators(now);
+        assert_eq!(fixture.pacemaker.should_skip(2), has_failed);
+    }
+}
+
+#[test]
+fn a_first_block_halves_the_wait_for_the_certification_of_its_parent() {
+    let mut fixture = Fixture::new();
+    (1..4).for_each(|term| fixture.finalize_block(term, TIMEOUT));
+    for (age_ms, expected_ms) in [(80, 60), (200, 100), (10_000, 120)] {
+        fixture.pacemaker.set_certification_age(Duration::from_millis(age_ms));
+        assert_eq!(fixture.pacemaker.get_handoff_interval().as_millis(), expected_ms);
     }
 }
 

@@ -10,14 +10,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
+use axum::routing::post;
+use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, Runner as _};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::mpsc;
+use tovana_api::route::SUBMIT_BATCH_PATH;
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::{
-    Action, Address, Amount, Digest, Header, Operation, Parameters, SignedAction, merkle,
+    Action, Address, Amount, Digest, Header, Operation, Parameters, SignedAction, encode, merkle,
 };
 use tovana_simulation::Random;
 
@@ -27,6 +31,7 @@ use crate::consensus::exclusions::count_tolerated_faults;
 use crate::consensus::session::TERM_LENGTH;
 use crate::runtime::simulated::World;
 use crate::runtime::{self, Instant};
+use crate::sync::build_sync_router;
 use crate::{Block, Interceptor, Replica, get_unix_time_ms};
 
 const EPOCH_LENGTH: u32 = 20;
@@ -42,7 +47,10 @@ const NO_RECEIPT: Duration = Duration::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
+    /// Its process exits, which closes its connections.
     Crash,
+    /// Its links drop every packet, so its connections stay open.
+    Unreachable,
     /// It sends each proposal late by this many milliseconds.
     Slow(u64),
     /// Each job of its execution thread takes this many milliseconds on average.
@@ -177,8 +185,10 @@ impl<'a> Regions<'a> {
             self.samples.lock().iter_mut().filter(|it| it.host == host).for_each(|sample| {
                 sample.start = Duration::MAX;
             });
-            if fault == Fault::Crash {
-                self.hosts[usize::from(host)].lose_power(&self.context).await;
+            match fault {
+                Fault::Crash => self.hosts[usize::from(host)].lose_power(&self.context).await,
+                Fault::Unreachable => self.cut_links(|it| it == host),
+                _ => {}
             }
         }
     }
@@ -199,12 +209,11 @@ impl<'a> Regions<'a> {
         }
     }
 
-    fn cut_region(&self, region: usize) {
-        let mut links = self.world.links.lock();
-        let is_cut = |(one, other): &(u16, u16)| {
-            (get_region(*one) == region) != (get_region(*other) == region)
-        };
-        links.cut_streams = links.latencies.keys().copied().filter(is_cut).collect();
+    /// Separates the hosts that satisfy `is_inside` from the others.
+    fn cut_links(&self, is_inside: impl Fn(u16) -> bool) {
+        let links = &mut *self.world.links.lock();
+        let is_cut = |(one, other): &&(u16, u16)| is_inside(*one) != is_inside(*other);
+        links.cut_streams.extend(links.latencies.keys().filter(is_cut));
         links.cut_requests = links.cut_streams.clone();
     }
 
@@ -216,7 +225,7 @@ impl<'a> Regions<'a> {
     /// Cuts off the central region for `seconds`. Returns the time from its return until the
     /// transfers that began during the partition have their receipts.
     async fn run_partition(&mut self, seconds: u64) -> Duration {
-        self.cut_region(0);
+        self.cut_links(|host| get_region(host) == 0);
         let period = self.run_load(seconds).await;
         self.restore_links();
         self.run_load(8).await;
@@ -250,23 +259,25 @@ impl<'a> Regions<'a> {
     /// Sends transfers, open loop, for `seconds`. Returns that period.
     async fn run_load(&mut self, seconds: u64) -> Range<Duration> {
         let period = self.get_elapsed()..self.get_elapsed() + Duration::from_secs(seconds);
-        let max_pause = 2 * TRANSFER_INTERVAL / self.hosts.len() as u32;
         while self.get_elapsed() < period.end {
-            let host = self.random.random_range(0..self.hosts.len());
-            self.send_transfer(host);
-            self.context.sleep(max_pause.mul_f64(self.random.random())).await;
+            self.send_random_transfer().await;
         }
         period
+    }
+
+    /// Returns when the next one is due.
+    async fn send_random_transfer(&mut self) {
+        let host = self.random.random_range(0..self.hosts.len());
+        self.send_transfer(host);
+        let max_pause = 2 * TRANSFER_INTERVAL / self.hosts.len() as u32;
+        self.context.sleep(max_pause.mul_f64(self.random.random())).await;
     }
 
     fn send_transfer(&mut self, host: usize) -> Option<()> {
         let (start, nonce) = (self.get_elapsed(), self.nonces[host].as_mut()?);
         let running = self.hosts[host].running.as_ref()?;
         let (replica, samples) = (running.replica.clone(), Arc::clone(&self.samples));
-        let action =
-            Action::Transfer { recipient: Actor::User(0).get_address(), amount: Amount(1) };
-        let key = Actor::User(host as u32).derive_key();
-        let transfer = SignedAction::sign(&replica.chain.network_id, &key, *nonce, action);
+        let transfer = sign_transfer(&replica, host as u32, *nonce);
         *nonce += 1;
         let index = samples.lock().len();
         let sample = Sample { host: host as u16, start, latency: NO_RECEIPT, ..Sample::default() };
@@ -335,6 +346,17 @@ impl<'a> Regions<'a> {
         (0..self.hosts.len() as u16).filter(has_led).collect()
     }
 
+    /// Returns the host that owns the term of `view`. The load must have run for a whole turn.
+    fn find_owner(&self, view: u64) -> u16 {
+        let get_position = |view: u64| view.div_ceil(TERM_LENGTH.get()) % self.hosts.len() as u64;
+        let samples = self.samples.lock();
+        let sample =
+            samples.iter().rfind(|it| it.view > 0 && get_position(it.view) == get_position(view));
+        let is_leader =
+            |host: &Host| Some(host.get_actor().get_address()) == sample.unwrap().leader;
+        self.hosts.iter().position(is_leader).unwrap() as u16
+    }
+
     fn get_replica(&self, host: u16) -> &Replica {
         &self.hosts[usize::from(host)].running.as_ref().unwrap().replica
     }
@@ -350,6 +372,12 @@ fn start_fixture(operator_count: u16) -> Fixture {
         operator_count,
         Parameters { epoch_length: EPOCH_LENGTH, ..Parameters::default() },
     )
+}
+
+fn sign_transfer(replica: &Replica, user_index: u32, nonce: u64) -> SignedAction {
+    let action = Action::Transfer { recipient: Actor::User(0).get_address(), amount: Amount(1) };
+    let key = Actor::User(user_index).derive_key();
+    SignedAction::sign(&replica.chain.network_id, &key, nonce, action)
 }
 
 fn draw_seed(context: &Context) -> u64 {
@@ -373,6 +401,7 @@ fn list_faults(name: &str, operator_count: u16) -> Vec<(u16, Fault)> {
     match name {
         "none" => Vec::new(),
         "crash" => spread(&[Fault::Crash], count),
+        "unreachable" => spread(&[Fault::Unreachable], count),
         "region" => (0..).step_by(3).map(|host| (host, Fault::Crash)).take(count).collect(),
         "slow" => spread(&[Fault::Slow(150)], count),
         "lying" => spread(&[Fault::Slow(700), Fault::Censor, Fault::Invalid, Fault::Censor], count),
@@ -413,6 +442,40 @@ fn crashed_leaders_leave_the_schedule_and_return_after_a_restart() {
 #[test]
 fn slow_and_lying_leaders_leave_the_schedule_and_return_after_their_penalty() {
     check_exclusion_and_return([Fault::Slow(700), Fault::Invalid]);
+}
+
+/// Returns the slowest receipt around `fault` of the current leader and the next one.
+fn measure_consecutive_failures(fault: Fault) -> Duration {
+    enable_logging();
+    let fixture = start_fixture(7);
+    build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
+        let mut regions = Regions::start(context, &fixture, Vec::new()).await;
+        regions.run_load(4).await;
+        let start = regions.run_load(1).await.start;
+        // The leader is two or three views ahead of the head, so it is in the middle of its term.
+        while regions.get_replica(0).get_view().header.view % TERM_LENGTH.get() != 2 {
+            regions.send_random_transfer().await;
+        }
+        let view = regions.get_replica(0).get_view().header.view;
+        let hosts = [view, view + TERM_LENGTH.get()].map(|view| regions.find_owner(view));
+        regions.faults = hosts.map(|host| (host, fault)).into();
+        regions.start_faults().await;
+        let end = regions.run_load(1).await.end;
+        regions.run_load(2).await;
+        let latency = regions.get_latency(&(start..end), 100);
+        println!("the slowest receipt takes {latency:?} with {fault:?}");
+        latency
+    })
+}
+
+#[test]
+fn two_crashed_leaders_in_a_row_delay_no_receipt_beyond_900_ms() {
+    assert!(measure_consecutive_failures(Fault::Crash) < Duration::from_millis(900));
+}
+
+#[test]
+fn two_unreachable_leaders_in_a_row_delay_no_receipt_beyond_1_100_ms() {
+    assert!(measure_consecutive_failures(Fault::Unreachable) < Duration::from_millis(1_100));
 }
 
 #[test]
@@ -470,6 +533,33 @@ fn a_slow_dead_or_distant_watcher_adds_at_most_250_ms() {
     println!("p99 with a central, slow, dead and distant watcher: {latencies:?}");
     assert_ne!(latencies[0], NO_RECEIPT);
     assert!(latencies.iter().all(|it| *it <= latencies[0] + Duration::from_millis(250)));
+}
+
+/// The watcher passes operations to each operator for one second, and these uploads take longer.
+#[test]
+fn a_watcher_completes_uploads_that_outlast_their_turn() {
+    enable_logging();
+    let fixture = start_fixture(4);
+    build_runner(read_variable("TOVANA_SEED", 1)).start(async |context| {
+        let regions = Regions::start_with_watcher(context, &fixture, Vec::new(), Some(0)).await;
+        let (sender, mut uploads) = mpsc::unbounded_channel();
+        let record_upload = move |body: Bytes| async move { sender.send(body).unwrap() };
+        for running in regions.hosts.iter().flat_map(|host| &host.running) {
+            let router = build_sync_router().route(SUBMIT_BATCH_PATH, post(record_upload.clone()));
+            running.process.serve_router(router.with_state(running.replica.clone()));
+        }
+        regions.context.sleep(Duration::from_secs(2)).await;
+        let slow_links = (0..4).map(|operator| ((4, operator), Duration::from_millis(1_300)));
+        regions.world.links.lock().latencies.extend(slow_links);
+
+        let watcher = regions.watcher.as_ref().and_then(|it| it.running.as_ref()).unwrap();
+        let replica = watcher.replica.clone();
+        let transfer = Operation::from(sign_transfer(&replica, 0, 0));
+        let expected_body = encode(&vec![encode(&transfer)]);
+        watcher.process.spawn(async move { replica.execute(transfer).await });
+        regions.context.sleep(Duration::from_secs(3)).await;
+        assert_eq!(uploads.try_recv(), Ok(expected_body.into()));
+    });
 }
 
 #[test]

@@ -200,7 +200,9 @@ impl commonware_runtime::Sink for Sink {
             return is_open.then_some(()).ok_or(Error::SendFailed);
         }
         let arrival = Instant::now() + self.world.draw_latency(self.link);
-        self.packets.send((arrival, packet.into())).map_err(|_| Error::SendFailed)
+        // A reset follows the peer's earlier packets, so only the stream reports a closed connection.
+        self.packets.send((arrival, packet.into())).ok();
+        Ok(())
     }
 }
 
