@@ -174,6 +174,11 @@ impl SettlementHandle {
         }
     }
 
+    /// Lets a scenario have many snapshots in a short history.
+    pub fn set_snapshot_interval(&self, step_count: u64) {
+        self.history.set_snapshot_interval(step_count);
+    }
+
     /// Returns the true trace, for one move of a dispute.
     pub fn get_prover(&self, statement: &Statement) -> Prover {
         Prover::new(self.history.clone()).with_program(statement.program_root)

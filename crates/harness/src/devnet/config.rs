@@ -12,6 +12,8 @@ use tovana_client::Devnet as DevnetAccounts;
 use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::{Amount, Era, EraParameters, Parameters};
 
+use crate::misbehaviour::EAGER_ARCHIVE;
+
 /// One process of a devnet. Indexes past the genesis count are spare nodes, which may join later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum NodeId {
@@ -126,7 +128,8 @@ impl DevnetConfig {
 
     /// Lists the nodes to which no promise applies. Asking for no Release is no fault.
     pub fn list_faulty_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.misbehaviours.iter().filter(|(_, name)| *name != "claims-only").map(|(node, _)| *node)
+        let is_fault = |name: &str| !["claims-only", EAGER_ARCHIVE].contains(&name);
+        self.misbehaviours.iter().filter(move |(_, name)| is_fault(name)).map(|(node, _)| *node)
     }
 
     pub fn is_spare(&self, node: NodeId) -> bool {

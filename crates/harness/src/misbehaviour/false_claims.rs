@@ -3,11 +3,13 @@
 //! It files claims on request, and broadcasts each Repay, so a claim that nobody rejects steals
 //! its vault. In a game it asserts a false trace that is consistent down to one gate.
 
+use std::sync::{Arc, OnceLock};
+
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_broadcaster::Broadcast;
-use tovana_circuit::StageId;
 use tovana_circuit::testing::{Fault, Liar, Lie};
+use tovana_circuit::{StageId, Statement};
 use tovana_client::api::{VaultState, route};
 use tovana_guard::dispute::build_claimant_service;
 use tovana_guard::repayment::ClaimBatch;
@@ -49,10 +51,20 @@ impl PeerRequest for FileVaultlessClaims {
     type Response = ();
 }
 
+/// Selects the base height about which the misbehaviour `false-height` lies.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SetFalseHeight(pub BaseHeight);
+
+impl PeerRequest for SetFalseHeight {
+    const NAME: &str = "set-false-height";
+    const ALLOWS_STRANGERS: bool = true;
+    type Response = ();
+}
+
 /// `argument` is the number of blocks between its Asserts. If it is empty, they are not delayed.
 pub fn add_false_claims(node: Node, argument: &str) -> anyhow::Result<Node> {
     let period_blocks = if argument.is_empty() { 0 } else { argument.parse()? };
-    add_liar(node, period_blocks, Lie::deepest)
+    add_liar(node, period_blocks, |seed, _| Lie::deepest(seed))
 }
 
 /// Needs no request: at the base height `argument`, it claims the first free vault.
@@ -86,22 +98,47 @@ async fn find_free_vault(context: &Context) -> anyhow::Result<Vault> {
 pub(super) fn add_collusion(mut node: Node, argument: &str) -> anyhow::Result<Node> {
     let last_stage = (!argument.is_empty()).then(|| argument.parse().map(StageId)).transpose()?;
     add_forged_checkpoints(&mut node)?;
-    add_liar(node, 0, move |seed| {
+    add_liar(node, 0, move |seed, _| {
         last_stage.map_or(Lie::deepest(seed), |stage| Lie::new(seed, stage, Fault::Port))
+    })
+}
+
+/// Lies about one step of the height of [`SetFalseHeight`], until the challenger has had to run the
+/// guest for that step. No later stage reads the challenger's history.
+pub(super) fn add_false_height(mut node: Node) -> anyhow::Result<Node> {
+    let mut stages = StageId::iterate_all().filter(|it| it.get_name().contains("instruction"));
+    let stage = stages.nth(1).context("no two stages bisect the instructions")?;
+    let false_height = Arc::new(OnceLock::new());
+    let sender = false_height.clone();
+    let routes = peer::route(node.get_context(), move |_: Context, _, SetFalseHeight(height)| {
+        sender.set(height).ok();
+        async { Ok(()) }
+    });
+    node.add_service(Service::from_routes("false-height", routes));
+    add_liar(node, 0, move |seed, statement| {
+        let height_index = (false_height.get())
+            .map(|height| height.count_blocks_since(statement.start_height.next()).into());
+        Lie {
+            stage,
+            fault: Fault::Port,
+            position: [height_index, None, None],
+            ..Lie::deepest(seed)
+        }
     })
 }
 
 fn add_liar(
     mut node: Node,
     period_blocks: u32,
-    create_lie: impl Fn(u64) -> Lie + Clone + Send + Sync + 'static,
+    create_lie: impl Fn(u64, &Statement) -> Lie + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<Node> {
     node.remove_service("defender")?;
     node.add_guard_service(build_claimant_service(move |context, statement| {
         let seed =
             u64::from(statement.claim_root.vout) << 32 | u64::from(statement.channel_root.vout);
-        let inner =
-            Liar::new(statement, context.settlement.get_prover(&statement), create_lie(seed));
+        let (trace, lie) =
+            (context.settlement.get_prover(&statement), create_lie(seed, &statement));
+        let inner = Liar::new(statement, trace, lie);
         Delayed::new(context, inner, Pace::Period(period_blocks))
     }));
     let routes =

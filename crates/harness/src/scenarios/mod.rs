@@ -1,6 +1,7 @@
 //! Named runs on real processes. Each records a history, and checks it against the promises.
 
 mod aged_network;
+mod archived_games;
 mod bank_run;
 mod bridge_surge;
 mod challenge_flood;
@@ -64,6 +65,7 @@ scenarios! {
     "withdrawal-surge" => withdrawal_surge::run_scenario,
     "bridge-surge" => bridge_surge::run_scenario,
     "aged-network" => aged_network::run_scenario,
+    "archived-games" => archived_games::run_scenario,
     "bank-run" => bank_run::run_scenario,
     "false-claim" => false_claim::run_scenario,
     "colluding-quorum" => colluding_quorum::run_scenario,

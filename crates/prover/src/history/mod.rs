@@ -40,7 +40,7 @@ pub struct History {
     load_genesis: GenesisLoader,
     cold_stores: ColdStores,
     snapshots: Snapshots,
-    snapshot_interval: Option<u64>,
+    snapshot_interval: Mutex<Option<u64>>,
     results: Results,
     pub(crate) answers: Answers,
     adoptions: Adoptions,
@@ -81,7 +81,7 @@ impl History {
             load_genesis,
             cold_stores,
             snapshots,
-            snapshot_interval: None,
+            snapshot_interval: Mutex::default(),
             results,
             adoptions: Adoptions::open(disk.clone())?,
             answers: Answers::open(disk),
@@ -98,9 +98,14 @@ impl History {
     }
 
     /// A shorter interval makes a replay faster and takes more disk.
+    pub fn set_snapshot_interval(&self, step_count: u64) {
+        *self.snapshot_interval.lock() = Some(step_count.max(1));
+    }
+
     #[must_use]
     pub fn with_snapshot_interval(self, step_count: u64) -> Self {
-        Self { snapshot_interval: Some(step_count.max(1)), ..self }
+        self.set_snapshot_interval(step_count);
+        self
     }
 
     pub fn get_archive(&self) -> &dyn Archive {
@@ -197,7 +202,7 @@ impl History {
     }
 
     fn compute_snapshot_interval(&self, entry_count: u64) -> u64 {
-        self.snapshot_interval.unwrap_or(MIN_SNAPSHOT_INTERVAL.max(entry_count / 2))
+        self.snapshot_interval.lock().unwrap_or(MIN_SNAPSHOT_INTERVAL.max(entry_count / 2))
     }
 
     fn save_head(&self, head: &State, kind: Kind) -> Result<(), FileError> {
