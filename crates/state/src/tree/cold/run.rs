@@ -27,6 +27,7 @@ use crate::{Entry, Key};
 
 /// A page of payment records has 4 kB, and its filter then has 0.7% of false positives.
 const RECORDS_PER_PAGE: usize = 48;
+const PAGES_PER_RANGE: usize = 4;
 const FILTER_BITS_PER_KEY: usize = 7;
 const REMOVAL_LENGTH: u16 = u16::MAX;
 pub(super) const MAX_COLD_VALUE_BYTES: usize = 4_096;
@@ -77,6 +78,9 @@ pub(super) struct Run {
     store: ColdStore,
     file: File,
     index: Index,
+    /// For each of as many equal ranges of keys, the number of pages that start before it, and then
+    /// the total. A binary search of all pages would miss the cache ten times for each absent key.
+    range_starts: Vec<u32>,
     /// Whether a read has needed the mirror's copy.
     pub needs_repair: AtomicBool,
 }
@@ -121,7 +125,18 @@ impl Run {
             ));
         }
         index.pages.shrink_to_fit();
-        Ok(Self { store: store.clone(), file, index, needs_repair: AtomicBool::new(false) })
+        Ok(Self::new(store, file, index))
+    }
+
+    fn new(store: &ColdStore, file: File, index: Index) -> Self {
+        let range_count = index.page_starts.len() / PAGES_PER_RANGE + 1;
+        let mut range_starts = alloc::vec![0; range_count + 1];
+        for start in &index.page_starts {
+            range_starts[compute_range_index(*start, range_count) + 1] += 1;
+        }
+        (0..range_count).for_each(|index| range_starts[index + 1] += range_starts[index]);
+        let (store, needs_repair) = (store.clone(), AtomicBool::new(false));
+        Self { store, file, index, range_starts, needs_repair }
     }
 
     pub fn get_id(&self) -> RunId {
@@ -158,7 +173,9 @@ impl Run {
     }
 
     fn count_pages_up_to(&self, start: u64) -> usize {
-        self.index.page_starts.partition_point(|page_start| *page_start <= start)
+        let range_index = compute_range_index(start, self.range_starts.len() - 1);
+        let [first, end] = [0, 1].map(|offset| self.range_starts[range_index + offset] as usize);
+        first + self.index.page_starts[first..end].partition_point(|it| *it <= start)
     }
 
     fn get_offset(&self, page_index: usize) -> u64 {
@@ -310,7 +327,7 @@ impl RunWriter {
         pages.shrink_to_fit();
         let index = Index { version: FormatVersion::V1, id, tags, filter_seed, page_starts, pages };
         let file = index.finish_file(file, store.get_path(id))?;
-        Ok(Run { store: store.clone(), file, index, needs_repair: AtomicBool::new(false) })
+        Ok(Run::new(store, file, index))
     }
 }
 
@@ -367,6 +384,10 @@ pub(super) fn parse_records(mut bytes: &[u8]) -> impl Iterator<Item = Record<'_>
         let generation = Generation::from_le_bytes(*generation);
         Some(Record { key: Digest(*key), generation, value: length.map(|_| value) })
     })
+}
+
+fn compute_range_index(start: u64, range_count: usize) -> usize {
+    ((u128::from(start) * range_count as u128) >> u64::BITS) as usize
 }
 
 fn get_start(key: &Key) -> u64 {
