@@ -357,7 +357,9 @@ fn a_large_portable_snapshot_spills_and_its_files_last_only_while_needed() {
     let (bytes, root) =
         (encode_snapshot(&expected, SnapshotForm::Portable), expected.compute_root());
     let receive = || store.create_tree().receive_related_snapshot(&bytes[..], root).unwrap();
+    drop(receive());
     let (mut retained, temporary) = (receive(), receive());
+    assert_eq!(list_files(&directory.path().join("cold")).len(), 2, "an abandoned load is deleted");
     assert!(retained.count_resident_entries() < 25_000);
     assert!(encode_snapshot(&retained, SnapshotForm::Portable) == bytes);
     retained.evict_cold_records().unwrap();

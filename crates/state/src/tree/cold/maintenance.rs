@@ -18,6 +18,10 @@ impl ColdStore {
     /// all records. Calls may overlap.
     pub fn compact_files(&self) -> io::Result<()> {
         self.list_lineages().into_iter().try_for_each(|lineage| lineage.merge_runs())?;
+        self.remove_unused_runs()
+    }
+
+    pub(super) fn remove_unused_runs(&self) -> io::Result<()> {
         let lineages = self.0.lineages.lock();
         for id in list_run_ids(self.get_directory())? {
             let is_in_use = lineages.get(&id.lineage_id).is_some_and(|it| it.strong_count() > 0);

@@ -85,6 +85,8 @@ impl ColdView {
 
     /// Returns a writer of the first generation of a view that [`Self::new`] has returned.
     pub fn begin_first_generation(&self) -> io::Result<Option<RunWriter>> {
+        // A process that keeps being killed while it starts would leave all records once each time.
+        self.get_store().map(ColdStore::remove_unused_runs).transpose()?;
         self.lineage.as_deref().map(Lineage::begin_generation).transpose()
     }
 
