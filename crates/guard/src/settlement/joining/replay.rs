@@ -114,11 +114,16 @@ pub(super) async fn replay_intervals(guard: &Guard) -> anyhow::Result<()> {
         }
         sleep(RETRY_DELAY).await;
     };
-    let (start, max_work) = (history.get_verified_height(), history.get_transfer_interval());
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let interval_count = (core_count / CORES_PER_INTERVAL).clamp(1, MAX_CONCURRENT_INTERVALS);
+    let (start, full_work) = (history.get_verified_height(), history.get_transfer_interval());
+    // A short history gets shorter intervals, so that all cores have one.
+    let works = results.iter().skip(start.0 as usize + 1).map(|result| result.count_work());
+    let max_work = (works.fold(0, u64::saturating_add) / interval_count as u64)
+        .clamp(full_work / MAX_CONCURRENT_INTERVALS as u64, full_work);
     let ranges = split_heights(&results, start, max_work, max_blocks).into_iter();
     let jobs = Vec::from_iter(ranges.map(|range| (results[range.start.0 as usize], range)));
     drop(results);
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let mut intervals = stream::iter(jobs)
         .map(|(expected, range)| async move {
             let start = range.start;
@@ -127,7 +132,7 @@ pub(super) async fn replay_intervals(guard: &Guard) -> anyhow::Result<()> {
             };
             (start, run_blocking(guard, run).await)
         })
-        .buffered((core_count / CORES_PER_INTERVAL).clamp(1, MAX_CONCURRENT_INTERVALS));
+        .buffered(interval_count);
     while let Some((start, result)) = intervals.next().await {
         // Also after a failure, so that the intervals keep their distance from the verified state.
         while history.get_verified_height() < start {

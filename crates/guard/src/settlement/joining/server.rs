@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use axum::Router;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 use tovana_protocol::{Address, BaseHeight, Digest};
@@ -23,12 +24,15 @@ use crate::{Guard, peer};
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(2);
 /// An export ends if its receiver does not take a chunk for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A watcher replays eight intervals at once, and may have few peers. So a large node exports several.
+const CORES_PER_EXPORT: usize = 8;
+const MAX_PEER_EXPORTS: usize = 4;
 
 /// The digest of each complete page of results, so that a signature hashes one page at most.
 #[derive(Default)]
-pub(super) struct PageDigests(parking_lot::Mutex<Vec<Digest>>);
+pub(super) struct PageDigests(Mutex<Vec<Digest>>);
 
-/// Each export holds a thread and up to a whole state, so each kind of sender has one.
+/// Each export holds a thread and up to a whole state, so each kind of sender has its own limit.
 #[derive(Clone, Copy)]
 enum SenderKind {
     Peer,
@@ -36,21 +40,30 @@ enum SenderKind {
     Stranger,
 }
 
+struct Exports {
+    /// For each [`SenderKind`].
+    permits: [Arc<Semaphore>; 3],
+    /// Those from which no call is reading.
+    waiting: Mutex<Vec<Export>>,
+}
+
 struct Export {
     /// The receiver, the height, and the offset of the next chunk.
     position: (Address, BaseHeight, u64),
     chunks: mpsc::Receiver<Vec<u8>>,
     last_read_time: Instant,
+    /// The replay shares it, because that cannot be cancelled.
+    _permit: Arc<OwnedSemaphorePermit>,
 }
 
 pub(super) fn build_routes(guard: &Guard) -> Router {
-    let exports = Arc::new(<[Mutex<Option<Export>>; 3]>::default());
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let peer_export_count = (core_count / CORES_PER_EXPORT).clamp(1, MAX_PEER_EXPORTS);
+    let permits = [peer_export_count, 1, 1].map(|count| Arc::new(Semaphore::new(count)));
+    let exports = Arc::new(Exports { permits, waiting: Mutex::default() });
     let read_state = peer::route(guard, move |guard: Guard, sender, request| {
         let exports = exports.clone();
-        async move {
-            let mut export = exports[find_sender_kind(&guard, &sender) as usize].lock().await;
-            read_chunk(&guard, &mut export, sender, request).await
-        }
+        async move { exports.read_chunk(&guard, sender, request).await }
     });
     build_blocking_route(guard, sign_snapshot)
         .merge(build_blocking_route(guard, |guard, _, page| read_results(guard, page)))
@@ -91,38 +104,55 @@ fn find_sender_kind(guard: &Guard, sender: &Address) -> SenderKind {
     }
 }
 
-async fn read_chunk(
-    guard: &Guard,
-    slot: &mut Option<Export>,
-    sender: Address,
-    ReadState { height, offset }: ReadState,
-) -> anyhow::Result<Vec<u8>> {
-    let position = (sender, height, offset);
-    slot.take_if(|export| export.has_ended());
-    ensure!(slot.is_some() || offset == 0, "the export of height {height} has ended");
-    let export = slot.get_or_insert_with(|| Export::start(guard, position));
-    ensure!(export.position == position, "this node is exporting another state");
-    let chunk = timeout(CHUNK_TIMEOUT, export.chunks.recv()).await.unwrap_or(Some(Vec::new()));
-    let chunk = chunk.with_context(|| format!("this node cannot export height {height}"))?;
-    (export.position.2, export.last_read_time) = (offset + chunk.len() as u64, Instant::now());
-    Ok(chunk)
+impl Exports {
+    async fn read_chunk(
+        &self,
+        guard: &Guard,
+        sender: Address,
+        ReadState { height, offset }: ReadState,
+    ) -> anyhow::Result<Vec<u8>> {
+        let position = (sender, height, offset);
+        let waiting = {
+            let mut waiting = self.waiting.lock();
+            waiting.retain(|export| !export.has_ended());
+            waiting.extract_if(.., |export| export.position == position).next()
+        };
+        let start_export = || {
+            ensure!(offset == 0, "the export of height {height} has ended");
+            let permits = self.permits[find_sender_kind(guard, &sender) as usize].clone();
+            let permit =
+                permits.try_acquire_owned().context("this node is exporting another state")?;
+            Ok(Export::start(guard, position, permit.into()))
+        };
+        let mut export = waiting.map_or_else(start_export, Ok)?;
+        let chunk = timeout(CHUNK_TIMEOUT, export.chunks.recv()).await.unwrap_or(Some(Vec::new()));
+        let chunk = chunk.with_context(|| format!("this node cannot export height {height}"))?;
+        (export.position.2, export.last_read_time) = (offset + chunk.len() as u64, Instant::now());
+        self.waiting.lock().push(export);
+        Ok(chunk)
+    }
 }
 
 impl Export {
-    fn start(guard: &Guard, position @ (_, height, _): (Address, BaseHeight, u64)) -> Self {
+    fn start(
+        guard: &Guard,
+        position @ (_, height, _): (Address, BaseHeight, u64),
+        permit: Arc<OwnedSemaphorePermit>,
+    ) -> Self {
         let (history, (sender, chunks)) = (guard.settlement.history.clone(), mpsc::channel(1));
         let mut writer = BufWriter::with_capacity(STATE_CHUNK_BYTES, ChunkWriter(sender));
         let mut send_state = move || {
             history.export_state(height)?.send_snapshot(&mut writer)?;
             anyhow::Ok(writer.flush()?)
         };
+        let replay_permit = permit.clone();
         spawn_blocking(move || {
+            let _permit = replay_permit;
             send_state().inspect_err(|error| tracing::debug!(%height, "an export ended: {error:#}"))
         });
-        Self { position, chunks, last_read_time: Instant::now() }
+        Self { position, chunks, last_read_time: Instant::now(), _permit: permit }
     }
 
-    /// A replay cannot be cancelled, so it keeps its slot even if its receiver has gone.
     fn has_ended(&self) -> bool {
         self.chunks.is_closed()
             && (self.chunks.is_empty() || self.last_read_time.elapsed() > IDLE_TIMEOUT)
