@@ -48,14 +48,15 @@ impl Prover {
     }
 
     /// Starts the one long replay of a game, from the nearest snapshot to the start of `height`.
-    /// It runs in the background, because the first stages of a height seldom need it.
+    /// It runs in the background, because the first stages of a height seldom need it. The result is
+    /// saved, because other games may evict it from memory before a stage does.
     fn prepare_height(&mut self, height: BaseHeight) {
         if self.disputed_height.replace(height) == Some(height) {
             return;
         }
         let (history, start) = (self.history.clone(), get_start(height));
         // An error shows again in the first replay that needs the state.
-        let replay = move || _ = history.replay_to(start).map(|state| state.compute_digest());
+        let replay = move || _ = history.replay_to(start).map(|state| history.retain_state(state));
         self.background_replay = Some(std::thread::spawn(replay));
     }
 

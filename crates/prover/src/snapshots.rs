@@ -19,9 +19,11 @@ use crate::{ColdStores, Position, State};
 const DIRECTORY: &str = "snapshots";
 /// The newest snapshots are all kept.
 const RECENT_COUNT: usize = 32;
-/// Of the older ones, one in this many is kept.
-pub(crate) const THINNING_FACTOR: usize = 8;
-const MAX_DISPUTED_COUNT: usize = 8;
+/// Of the older ones, one in this many is kept. It sets both the longest replay for a move, and the
+/// size of the archived snapshots (journal/joining.md).
+pub(crate) const THINNING_FACTOR: usize = 4;
+/// The memory holds only a few states, so each of forty games needs its own on disk, and a later one.
+const MAX_DISPUTED_COUNT: usize = 96;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,7 +139,7 @@ impl Snapshots {
         self.list_ids().into_iter().filter(|id| id.1 == kind).collect()
     }
 
-    fn retain_last_saved(&self, kind: Kind, count: usize) -> Result<(), FileError> {
+    pub fn retain_last_saved(&self, kind: Kind, count: usize) -> Result<(), FileError> {
         let mut ids = self.list_kind(kind);
         ids.sort_by_cached_key(|id| self.files.lock()[id]);
         ids.into_iter().rev().skip(count).try_for_each(|id| self.remove(id))

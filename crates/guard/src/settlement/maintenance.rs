@@ -28,7 +28,13 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     let save_cache = async {
         loop {
             sleep(SAVE_INTERVAL).await;
-            run_until_success(guard, failures, 0, History::save_move_cache).await;
+            let job: fn(&History) -> _ = match guard.disk_space.get_usage().is_low() {
+                true => |history| history.shrink_move_cache().and(history.save_move_cache()),
+                false => History::save_move_cache,
+            };
+            if run_job(guard, failures, 0, job).await.is_none() {
+                sleep(RETRY_DELAY).await;
+            }
         }
     };
     let scrub = async {

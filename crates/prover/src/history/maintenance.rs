@@ -3,7 +3,7 @@
 use parking_lot::Mutex;
 use tovana_protocol::BaseHeight;
 
-use super::History;
+use super::{History, MAX_CONCURRENT_REPLAYS};
 use crate::snapshots::{Kind, SnapshotId};
 use crate::{HistoryError, Position, State};
 
@@ -14,7 +14,8 @@ const DISPUTED_INTERVAL_DIVISOR: u64 = 16;
 pub(super) struct Maintenance {
     /// The highest height of a verdict that a game has read.
     verdict_height: Mutex<Option<BaseHeight>>,
-    unsaved_disputed_state: Mutex<Option<State>>,
+    /// Oldest first.
+    unsaved_disputed_states: Mutex<Vec<State>>,
     /// Every height up to this state's has a result.
     last_recomputed_state: Mutex<Option<State>>,
     last_scrubbed_snapshot: Mutex<Option<SnapshotId>>,
@@ -30,8 +31,13 @@ impl History {
         if positions.rev().find(Position::is_end).map(|end| end.height) < verdict_height {
             self.save_head(&head, Kind::Verdict)?;
         }
-        let state = self.maintenance.unsaved_disputed_state.lock().take();
-        Ok(state.map_or(Ok(()), |state| self.snapshots.save(&state, Kind::Disputed))?)
+        let states = std::mem::take(&mut *self.maintenance.unsaved_disputed_states.lock());
+        Ok(states.into_iter().try_for_each(|state| self.snapshots.save(&state, Kind::Disputed))?)
+    }
+
+    /// Deletes the states of all but the last few games, which then replay more.
+    pub fn shrink_move_cache(&self) -> Result<(), HistoryError> {
+        Ok(self.snapshots.retain_last_saved(Kind::Disputed, MAX_CONCURRENT_REPLAYS)?)
     }
 
     /// Executes the first height whose result was lost, and returns it. Call it after opening,
@@ -78,14 +84,21 @@ impl History {
     /// A stage's steps begin at a state that the previous stage replayed, which is the nearest one
     /// to `first_target` in memory. Every later replay of that game can start there.
     pub(crate) fn retain_nearest_state(&self, first_target: Position) {
-        let Some(state) = self.find_in_memory(first_target) else { return };
+        self.find_in_memory(first_target).into_iter().for_each(|state| self.retain_state(state));
+    }
+
+    /// Has [`Self::save_move_cache`] save `state`, unless a snapshot is near it.
+    pub(crate) fn retain_state(&self, state: State) {
         let position = state.get_position();
         let positions = self.snapshots.list_ids().into_iter().map(|(position, _)| position);
         let saved = positions.rev().find(|saved| *saved <= position);
         let step_count =
             self.count_steps(saved.unwrap_or(Position::at_end(BaseHeight(0))), position);
         if step_count > self.get_snapshot_interval(&state) / DISPUTED_INTERVAL_DIVISOR {
-            *self.maintenance.unsaved_disputed_state.lock() = Some(state);
+            let mut states = self.maintenance.unsaved_disputed_states.lock();
+            states.retain(|unsaved| unsaved.get_position() != position);
+            let _oldest = (states.len() == MAX_CONCURRENT_REPLAYS).then(|| states.remove(0));
+            states.push(state);
         }
     }
 

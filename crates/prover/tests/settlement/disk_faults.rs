@@ -1,6 +1,7 @@
 //! No fault of the disk changes a digest, and a restart repeats no replay of a game.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -133,4 +134,28 @@ fn a_restarted_game_replays_only_the_disputed_steps() {
     let history = Arc::new(open_without_archive(&fixture));
     assert_eq!(play(&history), expected);
     assert_eq!(Prover::new(history).get_step_states(fixture.tip, &[1]).unwrap(), expected.0[..1]);
+}
+
+#[test]
+fn each_of_forty_games_saves_the_start_of_its_height_before_a_stage_needs_it() {
+    let mut network = start_funded_network();
+    network.mine_blocks(41);
+    let fixture = Fixture::new(&network);
+    let history = Arc::new(settle_chain(&fixture, u64::MAX / 2).with_snapshot_interval(1));
+    let count_saved = || {
+        let names = fixture.disk.list_directory("snapshots".as_ref()).unwrap_or_default();
+        names.iter().filter(|name| name.ends_with(".disputed")).count()
+    };
+    let deadline = Instant::now() + Duration::from_secs(120);
+    for (index, height) in (fixture.tip.0 - 40..fixture.tip.0).map(BaseHeight).enumerate() {
+        // The first stages of a height ask only about steps past its end.
+        Prover::new(history.clone()).get_step_states(height, &[1 << 30]).unwrap();
+        while count_saved() <= index {
+            assert!(Instant::now() < deadline, "the state before height {height} is not saved");
+            std::thread::sleep(Duration::from_millis(5));
+            history.save_move_cache().unwrap();
+        }
+    }
+    history.shrink_move_cache().unwrap();
+    assert_eq!(count_saved(), 4);
 }

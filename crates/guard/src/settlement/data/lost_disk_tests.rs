@@ -32,11 +32,11 @@ use crate::settlement::snapshots::SettlementDisk;
 
 const GAME_COUNT: usize = 40;
 const CHEATER: Actor = Actor::Operator(0);
-/// About four heights, so one of every 32 heights keeps a snapshot for good.
+/// About four heights, so one of every 16 heights keeps a snapshot for good.
 const SNAPSHOT_INTERVAL: u64 = 130;
-/// With 2,000,000 accounts, 8,000,000 transfers lie between two archived snapshots. One replay
-/// executes 440,000 a second, and four run at once.
-const ARCHIVED_INTERVAL_SECONDS: f64 = 8e6 / 440e3 / 4.0;
+/// With 2,000,000 accounts, 4,000,000 transfers lie between two archived snapshots. Each of four
+/// cores replays 137,000 a second from the archive, as measured on a busy machine.
+const ARCHIVED_INTERVAL_SECONDS: f64 = 4e6 / 137e3 / 4.0;
 const BLOCK_SECONDS: f64 = 60.0;
 const MIN_SPARE_BLOCKS: u32 = 20;
 
