@@ -72,8 +72,32 @@ One run, with one operator and one watcher, and a base block every 10 ms:
 | 83,897 | 160 MiB | 121 MiB | |
 
 The slope falls from 2.0 and 2.1 KiB to 0.9 and 0.5 KiB at about 40,000 blocks. The follower's index holds up to 50,000 rows in memory, and each keyspace has a memtable, and those are then full.
-The rest does not end. The rules keep three records for each base block: `Block` in settlement, and `BlockTotals` in both copies of the schedule. They take 245 bytes of a snapshot.
-At the later slopes a year adds at most 0.45 GB to a guard and 0.25 GB to a replica. These are cold records, like idempotency keys, and only a tree that keeps such records on disk removes them.
+The rules keep three records for each base block, which took 245 bytes of a snapshot. They are now [cold records](cold-records.md).
+
+A later run reached 1,048,723 blocks, with `e2e/time_age.py grow-chain`. The operator's anonymous memory, in MiB:
+
+| Base blocks | 181 | 150,541 | 301,501 | 505,141 | 537,628 | 737,908 | 1,041,148 | 1,048,723 |
+|---|---|---|---|---|---|---|---|---|
+| Guard | 32 | 160 | 187 | 224 | 151 | 220 | 278 | 130 |
+| Replica | 42 | 227 | 280 | 305 | 318 | 324 | 350 | 348 |
+
+Past the first 300,000 blocks, the guard grows by 0.2 KiB a block and the replica by 0.1. Only the guard's 48 bytes of results are known to be live: it restarts at each yearly renewal, and was then at 151 and 130 MiB,
+and a restarted replica had 132. The rest was not traced to a cache or to the allocator. The local disk grew by 1.5 kB a block.
+
+## The size on real processes
+
+One operator archived about 14,300,000 of 15,000,000 transfers between 2,000,000 accounts, with a window of 0. The log took 131 bytes a transfer, and the index 35. With one vote and full segments, headers are negligible.
+The local log and index took 470 MB, journals included. Their compactions move that by over 100 MB, so this run alone cannot show under 5 bytes a transfer.
+
+The 2.1 kB of a block with 27 votes keep the sum at 200 or less only from 75 transfers a block on, which is about 2,400 a second. Keeping fewer headers was rejected: a statement's times are those of the headers,
+so a node that caught up from a thinned archive would give other answers.
+
+## A migration with a million keys
+
+A devnet of `c4f46e39` took 1,000,000 keyed payments. Its watcher then started this build and was killed 30 times within 0.6 s, while it wrote its cold records. Its operator was killed about 40 times, after up to 5 s,
+also while it archived. Each then had the digest of the other node, and gave the old answers for 500 keys, 100 receipts, 4 accounts and a page of the statement. Deposits and withdrawals worked.
+
+It found one fault. Each start that was killed before its first compaction left a whole copy of the cold records, 15 in the end. A load now deletes those of earlier loads first.
 
 ## What is not bounded yet
 

@@ -86,6 +86,6 @@ Era 2's heights have 2.5 times fewer bytes, and were not run.
 ## What is left
 
 - A height executes and then merges, in turn. Overlapping the two would hide the reads of stubs behind the rules.
-- Operations that are posted on the base ledger read their cold records one at a time. A height of repeated keys has 260,000, which would take 26 s more at 100 µs a read.
+- Operations that are posted on the base ledger have their cold records read ahead one transaction at a time. No such height was timed.
 - A guard without a mirror replays from genesis after one corrupt page of its largest file.
 - A state that does not descend from the head is saved in the portable form, with all its records.

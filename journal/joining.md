@@ -49,12 +49,39 @@ None of these needs a settled segment, so they now ask for the range that they r
 
 The record store now holds the reference of each archived snapshot, with the digests before it. The test archives everything, deletes the data directory, and plays forty games
 in step about heights that lie in different intervals. It counts the replayed heights of each round, and converts them to blocks for 2,000,000 accounts, at 440,000 transfers a second on each of four threads.
-That conversion is a calculation, and leaves out the loading of snapshots. The interval between snapshots grows with the state, so with 20,000,000 accounts the same replays take ten times as long.
+That conversion is a calculation, and leaves out the loading of snapshots.
+
+**The rate was wrong.** 440,000 is the rate of the rules alone. A real node took 61 and 65 CPU seconds, on a busy machine, to replay 8,400,000 transfers from its archive: 137,000 a second. So forty worst
+replays take 10 blocks on 4 cores, and 100 blocks with 20,000,000 accounts, because the interval grows with the state. The test also hid that memory holds six such states, and the disk held eight.
+With more games than that, every round of step bisection repeated every long replay.
+
+| Change | Effect, calculated for forty games on 4 cores | Cost |
+|---|---|---|
+| The state at the start of each disputed height is saved, up to 96 | The long replay runs once, during the stages that do not need it. A later round loads 40 snapshots, in under 2 blocks. | 105 MB each. A full disk keeps 4. |
+| One old snapshot in 4 is kept, not one in 8 | That replay takes 5 blocks, or 50 with 20,000,000 accounts. | 15 more archived bytes a transfer |
+| An interval that does not grow with the state | Not built. | 130 archived bytes a transfer with 20,000,000 accounts |
+| Delaying the early Selects while the replay runs | Not built. It would add about 100 blocks. | Those Selects lose their margin. |
+
+The scenario `archived-games` plays the games on processes, with a small state.
+
+## A long base chain
+
+`e2e/time_age.py grow-chain` mines 120 blocks at a time under one operator and one watcher, which import, checkpoint and attest as usual. The era renewed itself at heights 524,308 and 1,048,603,
+which no run had shown before. The first attempt mined 2,600,000 blocks while the nodes were down. That is an outage of five years, past the end of the era, and not an old network.
+
+It did show that settlement executed 50 heights a second on an overloaded machine, where the follower stored 1,100 blocks. A height costs 0.3 ms, but passed between threads eight times. A backlog
+now stays on one thread. The growing chain then ran at 1,300 heights a second, on 6 cores of the same machine, so the two figures do not isolate the change.
+
+A follower that fetches old blocks on demand would make the start constant. It was not built: the registry must be read from every block, since a snapshot cannot be trusted to name its own signers,
+and the lookups of spends and transactions would all depend on the network.
+
+## A real watcher's replay
+
+`replay_benchmark` leaves out the peers' exports, the download, the two stores and the replica. `e2e/time_age.py replay` erases a real watcher beside one operator, with 2,000,000 accounts. The first run gave
+**126,000 transfers a second** for 6,400,000, and the guard used 4 of 32 cores. Most intervals never started: the peer exported one state at a time, a refused request waited 5 s, and the first export was of a state that the watcher had.
+A large node now exports four at once, and a short history has shorter intervals.
 
 ## What is left
 
-The goal of 500,000 transfers a second on 32 cores is not measured. `replay_benchmark 80` runs eight intervals in one process, without the network. With two intervals, in the
-development profile and at a load average of 300, it gave 113,000.
-
-The base chain is still downloaded from block 0, twice. Replaying 19,284 idle blocks took 13 s, which would be half an hour after five years if all of it were that download.
+A watcher that has replayed in parallel has one snapshot for each interval, and an interval grows with the cold records too. That matters only for channels from before its replay.
 A replica that has rolled back from a fork jumps no more.
