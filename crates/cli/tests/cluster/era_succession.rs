@@ -28,7 +28,7 @@ async fn wait_until_signing(run: &Run, node: NodeId) -> Result<()> {
     .await
 }
 
-/// The nodes' network file is still that of era 1.
+/// The nodes' network file is still that of era 1, and the scenario's cheater stays down.
 async fn restart_and_restore_nodes(run: &Run) -> Result<()> {
     run.set_block_interval(4 * WAITING_INTERVAL_MS).await?;
     let mut members = run.devnet.list_running_nodes();
@@ -37,8 +37,6 @@ async fn restart_and_restore_nodes(run: &Run) -> Result<()> {
     for node in members {
         wait_until_signing(run, node).await?;
     }
-    // The scenario has killed this one. An erased operator votes only after a quorum of the others.
-    run.devnet.start_node(NodeId::Operator(0))?;
     for node in [NodeId::Operator(3), WATCHER] {
         run.devnet.kill_nodes(&[node]);
         run.devnet.erase_data(node)?;
@@ -67,7 +65,9 @@ fn count_locked_bonds(run: &Run, chain: &Chain, end_height: BaseHeight) -> [usiz
 
 #[tokio::test(flavor = "multi_thread")]
 async fn network_goes_through_every_era_and_its_nodes_restart_and_restore_there() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let mut fixture = Fixture::acquire_era_1().await;
+    // The least number that tolerates two faults: the cheater, and the operator with an erased disk.
+    fixture.options.operator_count = 7;
     let report = upgrade::run_with_epilogue(&fixture.options, async |run| {
         assert_eq!(run.get_genesis().get_era(), Era::NEWEST);
         let network = run.client.find_upgraded_network().await?.context("no upgrade was found")?;
