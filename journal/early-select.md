@@ -34,6 +34,20 @@ while it asks every peer, and labels that arrive late only add a Disprove.
 
 It costs up to 123 kB sent to each operator for each move, and one sync at each.
 
+## Operators
+
+With every operator challenging, the flood had a margin of 20 against a goal of 25. We suspected the CPU time of 41 challengers on one machine. But only watchers answered early, so no operator could have had over 23.
+
+| Option | Verdict |
+|---|---|
+| Count only the watcher's moves | It changes the goal, and no node. |
+| An operator stores its labels on a quorum too | 1,560 copies of up to 123 kB for each stage, each with a sync. They protect little, because no peer has the operator's channel. |
+| **An operator stores them on its own disk and mirror** | Chosen. A lost disk already ends its game. |
+
+This adds one way to lose: an old backup is restored within one move's timeout, and the cheater also replaces that Assert in a reorg. The operator then loses its channel and its bond. No vault relies on that channel.
+
+One run with 13 operators, `--accounts 20000 --transfer-rate 300 --short-windows`, on a shared machine, had a margin of 28. Each Select was sent within 0.27 s of its Assert, of which 0.2 s is the block interval.
+
 ## What it does not gain
 
 A cheater that asserts in the block of the Challenge still takes the first Select down to 23, because

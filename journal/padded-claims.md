@@ -138,7 +138,8 @@ the second absence, and buy the 400 blocks after the watcher's return. It plays 
 The first row and the comparison of costs are benchmarks: `TOVANA_WINDOW_DIVISOR=1 cargo test -p tovana-guard --test simulation staged_claims -- --include-ignored --nocapture` runs all at full size.
 We tried the comparison in CI with windows divided by 40. It took 100,000 Claims, and era 3 came out cheaper, at 8.1 × 10^8 against 1.2 × 10^9: the 17 blocks in which bids double do not shrink, and the margin was then 27.
 
-The scenario `staged-claims` once reported a Challenge 15 blocks late. Its watcher is away for all of `challenge_window`, and the checker still used era 1's deadline. The later timeouts allow twice that, for the absence and the replay.
+The scenario `staged-claims` once reported a Challenge 15 blocks late. Its watcher is away for all of `challenge_window`, and the checker's margin counts from the end of that window. From era 2 on the timeouts allow twice that, for the absence and the replay.
+So the system was right. The scenario now reports those blocks as `watcher_catch_up_blocks`, and limits them. We first doubled the window in the checker, which a review refused, because that loosened the flood's goal too.
 
 With 4 operators, default windows and 200 ms blocks, a vault whose signer had been down for a minute was repaid within 4,436 blocks of its Redeem, after an upgrade from era 2 and after a renewal.
 If the signer was killed just before the Redeem, it took 4,501. The 30 failed probes that make an absence lasting take 30 s, which is 150 such blocks, and half a real one.

@@ -89,6 +89,9 @@ A model of the posts, with 12 hours of the steady flow, the burst at three diffe
 I expected the random delays to keep blocks from filling, and they do not. Operators then outbid each other, so their cap for these posts is one vault's amount divided by the number of posts up to that checkpoint, and at most `challenge_reward`.
 An attacker must buy only the blocks that are spare: 81 at 650,000 a slot for the burst, which is 1.6 vaults, and 44 at about 100,000 with the flow, which is 0.13. Hundreds of vaults are the price only up to 100 posts. No operator could have paid that rate for more.
 
+A higher cap would not close that. The attacker pays an eighth of what one operator bids in all, and gains what all of them have fronted, so even a bid of an operator's whole loss is too low.
+The fronting cap would have to shrink with the backlog, to that price divided by the number of operators: about 3 × 10^7 at the limit. That was not built, because larger withdrawals would then wait for settlement under load.
+
 A model that did not write this found two more faults. The cap first counted later checkpoints, which a quorum can add with no data. And each batch started at the base fee again, so an attacker bought every other block for almost nothing,
 which was so in the first version too. A batch that misses a full block now doubles the next one's least bid. None of this ran on processes with large data.
 

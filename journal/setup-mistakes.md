@@ -39,3 +39,18 @@ expression it would fire on the first sample after each start of Prometheus.
   finality signature of block 0 is invalid.
 - Of 68 saved forms of one payroll, 52 gave the same rows and none was misread. The other 16 were refused with the
   cause. `1.50000E+05` stays among them, because a spreadsheet that writes it has often dropped digits.
+
+## Settings and files of a node
+
+A second pass tried wrong values for a node's options with `--check`, and its files as other systems leave them.
+
+| Input | What happened | Now |
+|---|---|---|
+| A listen address of another machine, a disk reserve above the volume's size, another node's `data_dir`, or `~` in that path | `--check` passed. | Refused |
+| A passphrase file with a byte order mark | The mark became part of the passphrase, so typing it never opened the key. | It is removed, and still tried for older key files. |
+| A PEM file with a byte order mark | The library takes the first line for a comment. | Read |
+| A key file with mode 660, as a container platform leaves it on a shared volume | Refused | Accepted. A file that all users can read is still refused. |
+| `member join` in a script, with no seat vacant | It warned, and locked the stake at once. | It needs `--yes`. |
+| `.DS_Store` and `._*` in every directory, and `lost+found` in the data directories | The nodes restarted. | Unchanged |
+
+Of 53 saved forms of `node.toml` and `network.toml`, 30 gave the same result, and the others were refused with the cause. UTF-16 is refused as invalid UTF-8.

@@ -13,7 +13,7 @@ use tovana_dispute::graph::{SOLE_ANCHOR_VOUT, assert, challenge, forfeit};
 use tovana_dispute::{ChainError, FinalizedChain, Inclusion, Outcome, Transcript};
 use tovana_protocol::base::{self, Tag};
 use tovana_protocol::graph::FAN_OUT_ANCHOR_VOUT;
-use tovana_protocol::{BaseHeight, Era, Genesis, Parameters};
+use tovana_protocol::{BaseHeight, Genesis, Parameters};
 
 use super::{AuditedRun, Chain, ChainTransaction, Claim, ClaimOutcome, Report};
 
@@ -127,10 +127,11 @@ impl Defence<'_> {
     ) {
         let Parameters { challenge_window, select_timeout, .. } = self.genesis.parameters;
         self.add_transaction(transcript.challenge, challenge::ANCHOR_VOUT);
-        // From era 2 on, the timeouts allow for an absence and for a replay of the same length.
-        let window_count = if self.genesis.get_era() == Era::One { 1 } else { 2 };
-        let timeout_height = guilty_height.add_blocks(window_count * challenge_window);
-        self.add_margin("challenge", transcript.challenge, timeout_height);
+        self.add_margin(
+            "challenge",
+            transcript.challenge,
+            guilty_height.add_blocks(challenge_window),
+        );
         for round in &transcript.rounds {
             if let Some(answer) = round.select.or(transcript.disprove) {
                 self.add_transaction(answer, SOLE_ANCHOR_VOUT);
