@@ -69,10 +69,13 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
         margin >= Some(MIN_MARGIN_BLOCKS),
         format_args!("a Reject had {margin:?} blocks to spare; expected {MIN_MARGIN_BLOCKS}"),
     );
-    let margin = report.min_timeout_margin_blocks;
+    // The margin counts from the end of the absence, and the timeouts allow as long again to catch up.
+    let margin = report.extra.get("min_challenge_margin_blocks").and_then(|value| value.as_i64());
+    let (delay_blocks, max_blocks) = (margin.map(|it| -it), options.parameters.challenge_window);
+    report.add_measurement("watcher_catch_up_blocks", delay_blocks);
     report.require(
-        margin >= Some(0),
-        format_args!("an honest move had {margin:?} blocks to spare; expected at least 0"),
+        delay_blocks.is_some_and(|blocks| blocks <= max_blocks.into()),
+        format_args!("watcher_catch_up_blocks is {delay_blocks:?}; expected at most {max_blocks}"),
     );
     Ok(report)
 }

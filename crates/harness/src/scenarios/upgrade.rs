@@ -9,6 +9,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::OutPoint;
 use tovana_client::api::{ClaimState, VaultState, route};
 use tovana_protocol::base::Tag;
+use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Amount, Era, Vault, VaultIndex};
 
 use super::disputes::{
@@ -75,7 +76,7 @@ async fn run_upgrades(
 ) -> anyhow::Result<Report> {
     config.has_challenging_operators = false;
     config.misbehaviours.insert(CHEATER, "false-claims".into());
-    let mut costs = Vec::new();
+    let (mut costs, mut repayment_blocks) = (Vec::new(), None);
     let mut report = Run::execute(options, config, async |run| {
         assign_deposited_vault(run).await?;
         let mut old_claims = wait_for_true_claim(run).await?;
@@ -86,7 +87,8 @@ async fn run_upgrades(
             old_claims.extend(wait_for_true_claim(run).await?);
             costs.push(upgrade_under_load(run).await?);
         }
-        resolve_claims(run, run.get_genesis().get_first_vault_index()).await?;
+        repayment_blocks =
+            Some(resolve_claims(run, run.get_genesis().get_first_vault_index()).await?);
         check_old_claims(run, &old_claims).await?;
         run_epilogue(run).await
     })
@@ -95,6 +97,7 @@ async fn run_upgrades(
         ("commit_blocks", costs.iter().map(|cost| cost.commit_blocks).max()),
         ("upgrade_seconds", costs.iter().map(|cost| cost.upgrade_seconds).max()),
         ("sweep_count", costs.iter().map(|cost| cost.sweep_count).reduce(u64::saturating_add)),
+        ("redeem_to_repay_blocks", repayment_blocks.map(u64::from)),
     ];
     for (name, value) in measurements {
         value.into_iter().for_each(|value| report.add_measurement(name, value));
@@ -220,7 +223,8 @@ fn list_old_vaults(chain: &Chain, first_new_index: VaultIndex) -> impl Iterator<
     list_vault_outpoints(chain).into_iter().chain(swept_vaults)
 }
 
-async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<()> {
+/// Returns the blocks from the Redeem of a vault with an absent signer to its Repay.
+async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<u32> {
     let vault = find_free_vault(run, first_index).await?;
     set_game_schedule(run, WAITING_INTERVAL_MS, 0).await?;
     file_false_claims(run, CHEATER, vec![vault.clone()]).await?;
@@ -229,10 +233,16 @@ async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<()
     // Without this signer there is no Release, so the presigned Repay must work.
     run.devnet.kill_nodes(&[CHEATER]);
     redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await?;
+    let redeem_height = run.base.get_tip_height().await?;
     wait_for_new_claim(run, first_index).await?;
     run.accelerate_claim_timeout().await?;
     let is_repayment = |claim: &Claim| claim.vault_index >= first_index && is_repaid(claim);
-    wait_for_claims(run, "a new vault repays", &[HONEST_OPERATOR], 1, is_repayment).await.map(drop)
+    let claims =
+        wait_for_claims(run, "a new vault repays", &[HONEST_OPERATOR], 1, is_repayment).await?;
+    let connector = OutPoint::new(claims[0].txid, CLAIM_CONNECTOR_VOUT);
+    let chain = run.read_final_chain().await?;
+    let repay = chain.get_spender(&connector).context("the claim connector is unspent")?;
+    Ok(repay.height.count_blocks_since(redeem_height))
 }
 
 /// The Claim follows the settlement of its Redeem and a failed Release. Nodes need wall time for both,
