@@ -87,6 +87,7 @@ Private middle nodes make it 6, but a claimant has only 1,024 of them. `B` is 1,
 | Vaults claimed, against `C` = 10^10 | Gain | Stakes lost | Fees in era 3 | Fees in era 2, computed |
 |---|---|---|---|---|
 | 100 full ones | 10^12 | 1 | 8.1 × 10^12 | 7.8 × 10^13 |
+| The same, each claimed by all 40 operators (computed) | 10^12 | 40 | **3.6 × 10^11** | 3.5 × 10^12 |
 | 800 full ones | 8 × 10^12 | 1 | **1.8 × 10^12** | 1.7 × 10^13 |
 | 121,500 of 10^6, scattered | 1.2 × 10^11 | 1 | **3.3 × 10^9** | **3.2 × 10^10** |
 | 3.3 million Claims on those, dense | The same | 27 | No time to file them | **5.4 × 10^9** |
@@ -96,18 +97,19 @@ Private middle nodes make it 6, but a claimant has only 1,024 of them. `B` is 1,
 The era 3 figures are the real fee machine's price of one block, times `B` (`broadcaster/tests/schedules/outbidding.rs`). The first row is below the formula's 1.4 × 10^13, because a backlog that fits in one block is priced at two slots each.
 Bold rows are profitable. The cheapest attack on 121,500 small vaults costs 4.3 × 10^9 with its stake in era 3, and 3.3 × 10^10 in era 2. **So outbidding is cheaper in era 3, and only the timeout could change that.**
 
-**No bidding policy closes the second and third rows.** An attacker that bids `R` for every slot loses only the Rejects for which the watcher pays more, which are at most `C` / (`s` `R`). That holds for random or hidden bids too.
+**No bidding policy closes the rows with many similar vaults.** An attacker that bids `R` for every slot loses only the Rejects for which the watcher pays more, which are at most `C` / (`s` `R`). That holds for random or hidden bids too.
 With `R` a small multiple of `C` / (`s` `N`), it keeps most of the vaults. The attack is unprofitable only while `C` ≥ `s` `N` `V` / (150 `B`), where `V` is the claimed total.
 
 | Option | Verdict |
 |---|---|
 | Derive the bid reserve from that bound | At 121,500 scattered vaults it is three times their total. The watcher would never pay an exit. |
+| Fail a duty below that bound | The watcher of any large network would never be ready. Its status reports the bound, with `N` taken from the highest vault index. |
 | Hold back exits only while false Claims are open | The attacker drains the watcher with exits first. |
 | Bid the whole share, not half | It doubles the price, and leaves nothing for the moves of a later game. |
 | Pay for tree nodes only through their Rejects | At most 4 slots become 3. |
 | Spend only on Claims with a vault | It already does. |
 | Return the reserve to a third of a vault | The price of every row is proportional to it, so it stays. |
-| **Bid by value** | It closes the fifth row, which was the only one that needs no large number of valuable vaults. |
+| **Bid by value** | It closes the attack on one full vault, which was the only one that needs no large number of valuable vaults. |
 
 ## Bidding by value
 

@@ -18,6 +18,7 @@ use tovana_protocol::{Address, Amount, BaseHeight, Era, NetworkId, SideHeight};
 
 use crate::checkpoint::seal::AwaitedSeal;
 use crate::treasury::capital::{CapitalInUse, fetch_capital_in_use};
+use crate::treasury::dispute_capital::compute_dispute_capital;
 use crate::{Context, NodeKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +58,9 @@ pub struct NodeStatus {
     /// What the node has paid out and has yet to get back. Empty while its replica does not answer.
     #[serde(default)]
     pub capital_in_use: CapitalInUse,
+    /// For a watcher: the base coins with which outbidding its Rejects costs more than all vaults hold.
+    #[serde(default)]
+    pub dispute_capital: Option<Amount>,
     /// The lowest fee per slot that wins the next base block.
     pub base_fee_rate: u64,
     /// What the pending base transactions would cost if the fee rate rose fourfold.
@@ -150,6 +154,11 @@ impl Context {
             failing_duties.entry(Duty::BaseView).or_insert(message);
             Vec::new()
         });
+        let (settled, terms) = (self.settlement.get_view(), self.genesis.get_claim_terms());
+        let dispute_capital = match self.kind {
+            NodeKind::Watcher => block_in_place(|| compute_dispute_capital(&settled.ledger, terms)),
+            NodeKind::Operator => None,
+        };
         NodeStatus {
             address,
             network_id: self.network_id,
@@ -162,9 +171,7 @@ impl Context {
             side_balance: replica.balance,
             base_tip_height: heights.tip,
             import_lag_blocks: heights.finalized.count_blocks_since(imported_height),
-            settlement_lag_blocks: heights
-                .finalized
-                .count_blocks_since(self.settlement.get_view().height),
+            settlement_lag_blocks: heights.finalized.count_blocks_since(settled.height),
             skipped_blocks: self.count_skipped_blocks(),
             unsettled_data_percent: replica.unsettled_data_percent,
             lease_remaining_blocks: count_remaining_lease_blocks(self),
@@ -172,6 +179,7 @@ impl Context {
             base_balance: coins.balance.to_protocol(),
             spare_coins: self.get_spare_coins(),
             capital_in_use,
+            dispute_capital,
             base_fee_rate: coins.fee_rate,
             required_fee_reserve: coins.required_fee_reserve.to_protocol(),
             pending_transaction_count: coins.pending_count,

@@ -56,6 +56,12 @@ fn format_status(status: &NodeStatus) -> String {
     });
     let mut sections = vec![format_summary(status)];
     sections.extend(format_capital(&status.capital_in_use));
+    sections.extend(status.dispute_capital.filter(|it| *it > status.base_balance).map(|required| {
+        format!(
+            "REJECTS CAN BE OUTBID\nwith a base balance below {required}, outbidding this watcher may \
+             cost less than the vaults hold; see docs/disputes.md"
+        )
+    }));
     sections.extend(duties.chain(claims).chain(status.running_games.iter().map(format_game)));
     sections.extend(signers);
     sections.extend(status.upgrade_notice.iter().map(|notice| format!("UPGRADE NEEDED\n{notice}")));
@@ -109,6 +115,10 @@ fn format_summary(status: &NodeStatus) -> String {
         ("unsettled", Some(unsettled)),
         ("base height", Some(base_height)),
         ("base balance", Some(base_balance)),
+        (
+            "for disputes",
+            status.dispute_capital.map(|it| format!("{it} makes outbidding unprofitable")),
+        ),
         ("pending", Some(format!("{} base transactions", status.pending_transaction_count))),
         ("next deadline", status.min_deadline_margin_blocks.map(|it| format!("in {it} blocks"))),
     ])
