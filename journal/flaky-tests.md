@@ -62,3 +62,14 @@ reserved the watcher's last coin, a fee estimate that the node's own bids had ra
 
 Repeating a lockstep test varies little. Shifting its phase against the periods of the protocol found in 8 runs what 38 repeats had not.
 A failed test now prints its error after the logs, and the devnet stops its base ledger last, whose connection errors had filled every log's tail.
+
+## Two faults among four operators
+
+The test of all eras kills its cheater, and later erases another operator's disk. An erased operator [counts as a fault](double-vote-guard.md) until a later view is final, and four operators tolerate one.
+So it passed only if no peer held an open vote of that operator, which then resumed from an empty journal.
+
+| Option | Verdict |
+|---|---|
+| Restart the cheater first | Done first. A review refused it, because it removes a fault. |
+| Let the operator adopt the votes that peers show it | It would then vote although it has proof of a lost journal, which may have held other votes. |
+| **Seven operators** | Both faults stay, and the other five are exactly a quorum. |
