@@ -13,7 +13,7 @@ except the two that are marked.
 | Payments | No nonce cancels a withdrawal, and a Payout overrode its deadline. So its recipient could execute it at any time after the wallet had reported it as expired, and be paid twice. | For a posted withdrawal, only a Payout up to the deadline counts. | `recipient_cannot_execute_an_expired_withdrawal_by_paying_itself` |
 | P2 | After one exit, any number of logged copies succeeded with no fee, so unsettled data was free again. | One copy. | `exit_has_only_one_free_copy_in_the_log` |
 | P2 | After a long outage, the first 21 operators to return evicted the others at the next boundary. With 13 liars among them, that committee can fork. | Silence counts from the last boundary of an outage. Posted heartbeats overlap. | `silence_counts_only_from_the_end_of_an_outage` |
-| Stakes | Leavers' double votes counted against the smaller committee, so tolerated liars could slash an operator with a restored disk. | They count against all seats. | `liars_do_not_lower_the_threshold_by_leaving` |
+| Stakes | Leavers' double votes counted against the smaller committee, so tolerated liars could slash an operator with a restored disk. | They count against all seats. | `faulty_operators_do_not_lower_the_threshold_by_leaving` |
 
 ## Findings in nodes and clients
 

@@ -26,17 +26,20 @@ A count by name misses a dead method whose name another type uses too, such as `
 - The configuration of mutation testing named five files and four functions that had been moved or deleted, so it
   silently skipped MuSig2 and the redeemer.
 - No linter covered `guest/`. `guest/build.sh --lint` runs rustfmt and Clippy, and found nothing.
+- `guard/src/upgrade/mod.rs` had four jobs. Era detection and the rules of succession have their own files.
+- `entrance`, `story` and `liar` became `admission`, `scenario`, and `FaultyAsserter` or the faulty party's role.
 - About 30 comments whose subject was only a pronoun were rewritten. A search for short comments with many pronouns
   found them, so others remain.
 
 ## Left
 
 - Mutation testing does not select the `wallet` crate, into which the checks on withdrawals have moved.
-- `Guard` still has over 25 fields, `guard/src/dispute` is mostly flat, `guard/src/upgrade/mod.rs` has several jobs, and
-  `chain` re-exports two crates. Each is a wide move that changes no behaviour.
+- `Guard` still has over 25 fields, `guard/src/dispute` is mostly flat, and `chain` re-exports two crates. Each is a wide
+  move that changes no behaviour.
+- Two delays still double by hand, in `replica/src/consensus/blocks.rs` and `guard/src/repayment/sharing.rs`.
 - `guard` links the simulated base ledger for `verify_scripts`, and the binary contains the harness's misbehaviour,
   which its scenarios start as subprocesses.
-- `cheater`, `stranger`, `newcomer` and `survivor` are everyday words. Some are keys of the scenarios' reports.
+- `cheater`, `lying`, `stranger`, `newcomer`, `survivor` and `room` are everyday words. Some are keys of the scenarios' reports.
 - The fixtures of `chain` and `broadcaster` share 30 lines.
-- Some structs have three or more booleans, such as the wallet's `Track`. Those that were read are independent facts,
-  and not one state.
+- Some structs have three or more booleans, such as the wallet's `Track` and `Chain`. In those two they are independent
+  facts, and not one state. The others were not read.

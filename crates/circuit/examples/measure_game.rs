@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::key::{Keypair, Secp256k1};
 use bitcoin::taproot::Signature;
-use tovana_circuit::testing::{Liar, Lie, ToyTrace};
+use tovana_circuit::testing::{FaultyAsserter, Lie, ToyTrace};
 use tovana_circuit::{
     Asserter, Evidence, Labels, Player, Scripts, Selections, StageId, Terms, Trace,
 };
@@ -74,7 +74,7 @@ fn measure_moves(
     trace: &ToyTrace,
 ) -> Result {
     let statement = scripts.get_terms().statement;
-    let mut liar = Liar::new(statement, trace.clone(), Lie::deepest(1));
+    let mut faulty_asserter = FaultyAsserter::new(statement, trace.clone(), Lie::deepest(1));
     let mut challenger = Player::new(statement, trace.clone());
     let signature = Signature::from_slice(&[1; 64])?;
     let (mut history, mut evidence, mut call) = (Vec::new(), Evidence::default(), None);
@@ -84,7 +84,8 @@ fn measure_moves(
         "stage", "wires", "witness bytes", "claimant", "challenger"
     );
     while history.is_empty() || call.is_some() {
-        let (assertion, assert_time) = measure_time(|| liar.assert_stage(&history, call));
+        let (assertion, assert_time) =
+            measure_time(|| faulty_asserter.assert_stage(&history, call));
         let (assertion, selection) = (assertion?, call.map(|call| selections.reveal_call(call)));
         let (spends, spend_time) =
             measure_time(|| scripts.build_assert_spends(labels, &assertion, selection.as_ref()));
@@ -106,8 +107,8 @@ fn measure_moves(
             start.elapsed()
         );
     }
-    let contradiction = evidence.find_contradiction(&statement).ok_or("the liar won")?;
-    let spend = scripts.build_disprove_spend(&evidence).ok_or("the liar won")?;
+    let contradiction = evidence.find_contradiction(&statement).ok_or("the faulty asserter won")?;
+    let spend = scripts.build_disprove_spend(&evidence).ok_or("the faulty asserter won")?;
     let disprove_bytes = spend.to_witness(&[signature]).size();
     println!(
         "{total_bytes} witness bytes in all; Disprove {disprove_bytes} bytes: {contradiction}"

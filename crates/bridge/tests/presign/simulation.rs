@@ -112,7 +112,8 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    /// Restarts with an old or empty disk, and recovers as a node does. The liar reports nothing.
+    /// Restarts with an old or empty disk, and recovers as a node does. The faulty node reports
+    /// nothing.
     fn restore_backup(&mut self, node: usize) {
         let mut disk = self.backups[node].clone();
         let other = (node + self.rng.random_range(1..3)) % BYZANTINE;
@@ -128,8 +129,8 @@ impl<'a> Simulation<'a> {
         self.cluster.restart_signer(node);
     }
 
-    /// Delivers an old request again. The liar changes its own, to get two signatures out of one
-    /// nonce or one index.
+    /// Delivers an old request again. The faulty node changes its own, to get two signatures out of
+    /// one nonce or one index.
     fn replay_request(&mut self, recipient: usize) {
         let recent = &self.sent_requests[self.sent_requests.len().saturating_sub(5)..];
         let Some((sender, mut request)) = recent.choose(&mut self.rng).cloned() else { return };

@@ -1,12 +1,12 @@
 //! A lying claimant and a small guest, for tests and scenarios. No honest code path uses them.
 
-mod liar;
+mod faulty_asserter;
 mod toy;
 mod toy_guest;
 
 use tovana_protocol::game::Statement;
 
-pub use self::liar::{Fault, Liar, Lie};
+pub use self::faulty_asserter::{Fault, FaultyAsserter, Lie};
 pub use self::toy::ToyTrace;
 use crate::game::GAME;
 use crate::stages::unpack_statement;

@@ -10,7 +10,7 @@ use tovana_protocol::{BaseHeight, Digest, MAX_STAGE_COUNT};
 
 use super::{create_fixture, find_stage, play_lie};
 use crate::game::GAME;
-use crate::testing::{Fault, Liar, Lie, find_contradiction};
+use crate::testing::{Fault, FaultyAsserter, Lie, find_contradiction};
 use crate::{
     Asserter, Assertion, CallId, Contradiction, MAX_HEIGHT_COUNT, Player, StageId, StrategyError,
     Trace, execute_step,
@@ -60,23 +60,27 @@ fn random_lies_are_disproved() {
 
 /// Every call before the first false one is true.
 #[test]
-fn wrong_select_at_any_stage_lets_the_liar_win() {
+fn wrong_select_at_any_stage_lets_the_faulty_asserter_win() {
     let lie = Lie::deepest(2);
     let (statement, trace) = create_fixture(lie.seed, Verdict::Guilty);
     let correct_game = play_lie(&GAME, lie).0;
     let mut game_count = 0;
     for (round_index, assertion) in correct_game.iter().enumerate() {
         let Some(false_call) = assertion.entry.filter(|call| call.index > 0) else { continue };
-        let mut liar = Liar::new(statement, trace.clone(), lie);
+        let mut faulty_asserter = FaultyAsserter::new(statement, trace.clone(), lie);
         let mut history = correct_game[..round_index].to_vec();
         let mut call = Some(CallId { index: false_call.index - 1, ..false_call });
         while let Some(selected) = call {
-            history.push(liar.assert_stage(&history, call).unwrap());
+            history.push(faulty_asserter.assert_stage(&history, call).unwrap());
             call = selected.get_callee().iterate_calls().next();
         }
         assert_eq!(find_contradiction(&statement, &history), None, "round {round_index}");
         let answer = Player::new(statement, trace.clone()).select_call(&history[..=round_index]);
-        assert_eq!(answer.unwrap(), None, "the liar asserts a false call in round {round_index}");
+        assert_eq!(
+            answer.unwrap(),
+            None,
+            "the faulty asserter asserts a false call in round {round_index}"
+        );
         game_count += 1;
     }
     assert!(game_count >= 5, "only {game_count} stages have a true call before the false one");
@@ -98,7 +102,8 @@ fn missing_port_constraint_lets_a_lie_win() {
     }
 }
 
-/// The liar follows the true trace for as long as it has one, so the guest's trap decides.
+/// The faulty asserter follows the true trace for as long as it has one, so the guest's trap
+/// decides.
 #[test]
 fn forged_block_is_disproved_at_the_trap() {
     // A bit of the signature, the hash, the height and the transaction count.

@@ -102,8 +102,8 @@ pub async fn play_game(devnet: &Devnet, challenge_txid: Txid) -> Result<()> {
     Ok(())
 }
 
-/// While `inject_fault` runs, the watcher must defeat a liar in a whole game and pay a forced exit.
-/// Afterwards its guard must be the same process, and bring a replica back.
+/// While `inject_fault` runs, the watcher must defeat a faulty node in a whole game and pay a
+/// forced exit. Afterwards its guard must be the same process, and bring a replica back.
 async fn check_guarding(
     inject_fault: impl AsyncFnOnce(&Devnet) -> Result<()>,
     end_fault: impl FnOnce(&Devnet) -> Result<()>,

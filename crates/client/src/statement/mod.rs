@@ -92,8 +92,8 @@ impl Client {
         Ok(Statement { client: self.clone(), filter, end_cursor, takeovers, balance })
     }
 
-    /// Returns the last block before `before_ms`. A certificate keeps a liar from naming a later
-    /// one, and the honest node among those that answer keeps one from naming an earlier one.
+    /// Returns the last block before `before_ms`. A faulty node cannot name a later block, because
+    /// the header needs a certificate, nor an earlier one, because an honest node answers too.
     pub async fn find_header(&self, before_ms: Option<u64>) -> Result<Option<Header>, ClientError> {
         let headers = &Mutex::new(Vec::new());
         let ask = |node: NodeClient| async move {

@@ -16,7 +16,7 @@ use tovana_wallet::Transport as _;
 use crate::fixture::Fixture;
 use crate::mock::{Behaviour, derive_keys, start_network};
 
-/// A liar gives the right digest, so that only the comparison with its page exposes it.
+/// A faulty node gives the right digest, so that only the comparison with its page exposes it.
 async fn start_node(header: &CertifiedHeader, page: &StatementPage, is_honest: bool) -> String {
     let (header, digest) = (is_honest.then(|| header.clone()), page.compute_digest());
     let (page, balance) = if is_honest { (page.clone(), 0) } else { (StatementPage::default(), 9) };
@@ -36,7 +36,7 @@ async fn start_node(header: &CertifiedHeader, page: &StatementPage, is_honest: b
 }
 
 #[tokio::test]
-async fn one_liar_cannot_change_a_statement() {
+async fn one_faulty_node_cannot_change_a_statement() {
     let (client, _chain) = start_network(&[Behaviour::Honest; 5]).await;
     let account = derive_keys(51).get_address();
     let receipt =

@@ -11,21 +11,21 @@ use crate::fixture::{Fixture, WATCHER};
 use crate::mock::Behaviour::{self, *};
 
 const LYING_WATCHER: u8 = 50;
-/// The balance and nonce after the transfers of [`start_with_liar`].
+/// The balance and nonce after the transfers of [`start_with_faulty_watcher`].
 const EXPECTED_ACCOUNT: (Amount, u64) = (Amount(998), 2);
 /// A client asks the watchers in random order.
 const READ_COUNT: usize = 12;
 
-async fn start_with_liar(behaviour: Behaviour) -> Fixture {
-    add_liar(Fixture::start().await, behaviour).await
+async fn start_with_faulty_watcher(behaviour: Behaviour) -> Fixture {
+    add_faulty_watcher(Fixture::start().await, behaviour).await
 }
 
 /// Only in era 1 does an exit need the account's nonce, and the exact balance at that nonce.
-async fn start_era_1_with_liar(behaviour: Behaviour) -> Fixture {
-    add_liar(Fixture::start_in_era_1().await, behaviour).await
+async fn start_era_1_with_faulty_watcher(behaviour: Behaviour) -> Fixture {
+    add_faulty_watcher(Fixture::start_in_era_1().await, behaviour).await
 }
 
-async fn add_liar(mut fixture: Fixture, behaviour: Behaviour) -> Fixture {
+async fn add_faulty_watcher(mut fixture: Fixture, behaviour: Behaviour) -> Fixture {
     fixture.client = fixture.client.with_timeout(tovana_client::DEFAULT_TIMEOUT);
     fixture.add_watcher(LYING_WATCHER, behaviour).await;
     fixture.reverse_node_list();
@@ -51,7 +51,10 @@ impl Fixture {
 async fn lying_watcher_neither_selects_the_nonce_of_an_exit_nor_lowers_the_balance() {
     for (balance, nonce) in [(998, 3), (998, u64::MAX), (1_000, 0), (999, 1), (0, 2)] {
         let behaviour = MisreportsAccount(Amount(balance), nonce);
-        for fixture in [start_with_liar(behaviour).await, start_era_1_with_liar(behaviour).await] {
+        for fixture in [
+            start_with_faulty_watcher(behaviour).await,
+            start_era_1_with_faulty_watcher(behaviour).await,
+        ] {
             for _ in 0..READ_COUNT {
                 assert_eq!(fixture.read_exit_account().await, EXPECTED_ACCOUNT);
             }
@@ -61,14 +64,14 @@ async fn lying_watcher_neither_selects_the_nonce_of_an_exit_nor_lowers_the_balan
 
 #[tokio::test]
 async fn nonce_after_a_forced_exit_is_read_although_it_has_no_receipt() {
-    let fixture = start_era_1_with_liar(MisreportsAccount(Amount(998), 4)).await;
+    let fixture = start_era_1_with_faulty_watcher(MisreportsAccount(Amount(998), 4)).await;
     fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(500), 3));
     assert_eq!(fixture.read_exit_account().await, (Amount(500), 3));
 }
 
 #[tokio::test]
 async fn future_nonce_is_rejected_although_the_honest_watcher_lags() {
-    let mut fixture = start_era_1_with_liar(MisreportsAccount(Amount(998), 3)).await;
+    let mut fixture = start_era_1_with_faulty_watcher(MisreportsAccount(Amount(998), 3)).await;
     fixture.client = fixture.client.with_timeout(Duration::from_millis(200));
     let address = fixture.wallet.get_address();
     fixture.chain.lock().accounts.insert(address, (Amount(999), 1));
@@ -78,7 +81,7 @@ async fn future_nonce_is_rejected_although_the_honest_watcher_lags() {
 
 #[tokio::test]
 async fn unproved_nonce_waits_for_a_watcher_that_missed_a_request() {
-    let fixture = start_era_1_with_liar(MisreportsAccount(Amount(998), 3)).await;
+    let fixture = start_era_1_with_faulty_watcher(MisreportsAccount(Amount(998), 3)).await;
     fixture.chain.lock().behaviours[usize::from(WATCHER)] = Unavailable;
     let restore_watcher = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -89,9 +92,10 @@ async fn unproved_nonce_waits_for_a_watcher_that_missed_a_request() {
 
 #[tokio::test]
 async fn watcher_that_is_gone_does_not_stop_an_exit() {
-    for mut fixture in
-        [start_with_liar(Unavailable).await, start_era_1_with_liar(Unavailable).await]
-    {
+    for mut fixture in [
+        start_with_faulty_watcher(Unavailable).await,
+        start_era_1_with_faulty_watcher(Unavailable).await,
+    ] {
         assert_eq!(fixture.read_exit_account().await, EXPECTED_ACCOUNT);
         fixture.client = fixture.client.with_timeout(Duration::from_millis(200));
         fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(500), 3));
@@ -102,7 +106,7 @@ async fn watcher_that_is_gone_does_not_stop_an_exit() {
 /// Without its receipt, a recovered withdrawal is never forced.
 #[tokio::test]
 async fn lying_watcher_cannot_hide_a_receipt() {
-    let fixture = start_with_liar(MisreportsAccount(Amount::ZERO, 0)).await;
+    let fixture = start_with_faulty_watcher(MisreportsAccount(Amount::ZERO, 0)).await;
     let (watchers, address) = (fixture.connect_watchers(), fixture.wallet.get_address());
     for _ in 0..READ_COUNT {
         assert!(watchers.get_receipt_by_nonce(address, 0).await.unwrap().is_some());
@@ -112,7 +116,7 @@ async fn lying_watcher_cannot_hide_a_receipt() {
 /// After a refusal `send` forgets the transfer, and the user pays again.
 #[tokio::test]
 async fn lying_watcher_cannot_refuse_a_transfer_that_has_executed() {
-    let mut fixture = start_with_liar(Refuses).await;
+    let mut fixture = start_with_faulty_watcher(Refuses).await;
     fixture.client = fixture.client.with_timeout(Duration::from_secs(8));
     fixture.restart_wallet(fixture.client.get_network().clone());
     fixture.wallet.advance_nonce(EXPECTED_ACCOUNT.1);
@@ -124,7 +128,7 @@ async fn lying_watcher_cannot_refuse_a_transfer_that_has_executed() {
 
 #[tokio::test]
 async fn read_without_operators_waits_for_every_watcher_until_the_timeout() {
-    let fixture = start_with_liar(Refuses).await;
+    let fixture = start_with_faulty_watcher(Refuses).await;
     let (chain, address) = (&fixture.chain, fixture.wallet.get_address());
     let client = fixture.client.clone().with_strict_timeout(Duration::from_secs(8));
     chain.lock().behaviours[..=usize::from(WATCHER)].fill(Unavailable);
@@ -140,8 +144,8 @@ async fn read_without_operators_waits_for_every_watcher_until_the_timeout() {
 }
 
 #[tokio::test]
-async fn liar_denies_no_receipt_while_the_silent_watcher_has_a_lease() {
-    let fixture = start_with_liar(Refuses).await;
+async fn faulty_watcher_denies_no_receipt_while_the_silent_watcher_has_a_lease() {
+    let fixture = start_with_faulty_watcher(Refuses).await;
     let client = fixture.client.clone().with_timeout(Duration::from_secs(1));
     fixture.chain.lock().behaviours[..=usize::from(WATCHER)].fill(Unavailable);
     let error = client.get_receipt_by_nonce(RECIPIENT, 0).await.unwrap_err();
@@ -152,13 +156,13 @@ async fn liar_denies_no_receipt_while_the_silent_watcher_has_a_lease() {
 }
 
 #[tokio::test]
-async fn liar_selects_no_balance_while_the_silent_watcher_has_a_lease() {
-    let fixture = start_with_liar(MisreportsAccount(Amount(5), EXPECTED_ACCOUNT.1)).await;
+async fn faulty_watcher_selects_no_balance_while_the_silent_watcher_has_a_lease() {
+    let fixture = start_with_faulty_watcher(MisreportsAccount(Amount(5), EXPECTED_ACCOUNT.1)).await;
     let client = fixture.client.clone().with_timeout(Duration::from_secs(1));
     fixture.chain.lock().behaviours[..=usize::from(WATCHER)].fill(Unavailable);
-    let liar_index = usize::from(WATCHER) + 1;
+    let faulty_watcher_index = usize::from(WATCHER) + 1;
     fixture.chain.lock().set_response(
-        liar_index..liar_index + 1,
+        faulty_watcher_index..faulty_watcher_index + 1,
         route::GET_ACCOUNT_PROOF.path,
         "",
     );
@@ -171,7 +175,7 @@ async fn liar_selects_no_balance_while_the_silent_watcher_has_a_lease() {
 /// Each withdrawal starts with this query.
 #[tokio::test]
 async fn empty_list_of_unpaid_withdrawals_needs_no_silent_watcher() {
-    let fixture = start_with_liar(Honest).await;
+    let fixture = start_with_faulty_watcher(Honest).await;
     let client = fixture.client.clone().with_timeout(Duration::from_secs(4));
     fixture.chain.lock().behaviours[..=usize::from(WATCHER)].fill(Unavailable);
     assert!(client.list_unpaid_withdrawals(RECIPIENT, 2).await.unwrap().is_empty());

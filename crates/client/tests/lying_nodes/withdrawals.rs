@@ -284,7 +284,8 @@ async fn unexecuted_exit_above_the_limit_of_era_2_is_refused() {
     assert_eq!(expect_open(report).get_code(), Some(ErrorCode::InvalidAmount));
 }
 
-/// The first exit used nonce 0 with no receipt, so nothing proves that the liar's answer is stale.
+/// The first exit used nonce 0 with no receipt, so nothing proves that the faulty watcher's answer
+/// is stale.
 #[tokio::test]
 async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_2() {
     let mut fixture = Fixture::start().await;
@@ -299,14 +300,14 @@ async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_2(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the liar has hidden the balance")]
+#[should_panic(expected = "the faulty watcher has hidden the balance")]
 async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_1() {
     let mut fixture = Fixture::start_in_era_1().await;
     fixture.add_watcher(SECOND_WATCHER, MisreportsAccount(Amount::ZERO, 0)).await;
     let address = fixture.wallet.get_address();
     fixture.chain.lock().accounts.insert(address, (Amount(700), 1));
     let read = fixture.client.read_watcher_account(address).await.unwrap();
-    assert_eq!(read.account.balance, Amount(700), "the liar has hidden the balance");
+    assert_eq!(read.account.balance, Amount(700), "the faulty watcher has hidden the balance");
 }
 
 #[tokio::test]

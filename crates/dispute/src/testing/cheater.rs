@@ -3,7 +3,7 @@
 use bitcoin::Transaction;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
-use tovana_circuit::testing::{Fault, Liar, Lie};
+use tovana_circuit::testing::{Fault, FaultyAsserter, Lie};
 use tovana_circuit::{Asserter, Assertion, Player, Selection, StageId, Trace};
 use tovana_keys::Keys;
 use tovana_protocol::MAX_STAGE_COUNT;
@@ -83,8 +83,9 @@ impl Cheater {
         let other_lie = random.random_bool(self.equivocation_probability).then_some(other_lie);
         let (labels, key) = (derive_labels(&self.keys, offer), &self.keys.claim);
         let asserts = other_lie.into_iter().chain([self.lie]).map(|lie| {
-            let mut liar = Liar::new(offer.terms.statement, build_trace(), lie);
-            let assertion = liar.assert_stage(&self.history, call).unwrap();
+            let mut faulty_asserter =
+                FaultyAsserter::new(offer.terms.statement, build_trace(), lie);
+            let assertion = faulty_asserter.assert_stage(&self.history, call).unwrap();
             graph.sign_assert(&labels, &assertion, selection.as_ref(), key)
         });
         let signatures = &confirmation.dismiss_signatures[usize::from(stage.0)];

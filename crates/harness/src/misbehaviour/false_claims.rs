@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_broadcaster::Broadcast;
-use tovana_circuit::testing::{Fault, Liar, Lie};
+use tovana_circuit::testing::{Fault, FaultyAsserter, Lie};
 use tovana_circuit::{StageId, Statement};
 use tovana_client::api::{VaultState, route};
 use tovana_guard::dispute::build_claimant_service;
@@ -64,7 +64,7 @@ impl PeerRequest for SetFalseHeight {
 /// `argument` is the number of blocks between its Asserts. If it is empty, they are not delayed.
 pub fn add_false_claims(node: Node, argument: &str) -> anyhow::Result<Node> {
     let period_blocks = if argument.is_empty() { 0 } else { argument.parse()? };
-    add_liar(node, period_blocks, |seed, _| Lie::deepest(seed))
+    add_faulty_asserter(node, period_blocks, |seed, _| Lie::deepest(seed))
 }
 
 /// Needs no request: at the base height `argument`, it claims the first free vault.
@@ -98,7 +98,7 @@ async fn find_free_vault(context: &Context) -> anyhow::Result<Vault> {
 pub(super) fn add_collusion(mut node: Node, argument: &str) -> anyhow::Result<Node> {
     let last_stage = (!argument.is_empty()).then(|| argument.parse().map(StageId)).transpose()?;
     add_forged_checkpoints(&mut node)?;
-    add_liar(node, 0, move |seed, _| {
+    add_faulty_asserter(node, 0, move |seed, _| {
         last_stage.map_or(Lie::deepest(seed), |stage| Lie::new(seed, stage, Fault::Port))
     })
 }
@@ -115,7 +115,7 @@ pub(super) fn add_false_height(mut node: Node) -> anyhow::Result<Node> {
         async { Ok(()) }
     });
     node.add_service(Service::from_routes("false-height", routes));
-    add_liar(node, 0, move |seed, statement| {
+    add_faulty_asserter(node, 0, move |seed, statement| {
         let height_index = (false_height.get())
             .map(|height| height.count_blocks_since(statement.start_height.next()).into());
         Lie {
@@ -127,7 +127,7 @@ pub(super) fn add_false_height(mut node: Node) -> anyhow::Result<Node> {
     })
 }
 
-fn add_liar(
+fn add_faulty_asserter(
     mut node: Node,
     period_blocks: u32,
     create_lie: impl Fn(u64, &Statement) -> Lie + Clone + Send + Sync + 'static,
@@ -138,7 +138,7 @@ fn add_liar(
             u64::from(statement.claim_root.vout) << 32 | u64::from(statement.channel_root.vout);
         let (trace, lie) =
             (context.settlement.get_prover(&statement), create_lie(seed, &statement));
-        let inner = Liar::new(statement, trace, lie);
+        let inner = FaultyAsserter::new(statement, trace, lie);
         Delayed::new(context, inner, Pace::Period(period_blocks))
     }));
     let routes =

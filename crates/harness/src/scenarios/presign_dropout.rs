@@ -25,7 +25,7 @@ const BLOCK_INTERVAL_MS: u64 = 1_000;
 const LARGE_DEPOSIT_PERIOD: u64 = 100;
 const CRASH_TIMEOUT: Duration = Duration::from_secs(600);
 const DOWNTIME: Duration = Duration::from_secs(3);
-/// Delay and restarts can cause these. Any other fault code must name only a liar.
+/// Delay and restarts can cause these. Any other fault code must name only a faulty node.
 const UNPROVEN_CODES: [&str; 3] = ["silent", "refused", "objected"];
 
 type Failures = BTreeMap<NodeId, SignerFailure>;

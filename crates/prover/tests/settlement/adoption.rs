@@ -15,7 +15,7 @@ use tovana_storage::MemoryDisk;
 
 use crate::fixture::Fixture;
 use crate::replay::settle_chain;
-use crate::stories::*;
+use crate::scenarios::*;
 
 const SNAPSHOT_INTERVAL: u64 = 100;
 
@@ -64,7 +64,7 @@ fn encode_state(state: &State) -> Vec<u8> {
 /// Returns a fixture with an empty disk, and a peer that has settled its chain.
 fn start_network() -> (Fixture, Arc<Peer>) {
     let mut network = start_funded_network();
-    run_bridge_story(&mut network);
+    run_bridge_scenario(&mut network);
     let fixture = Fixture::new(&network);
     let history = settle_chain(&fixture, SNAPSHOT_INTERVAL);
     let peer = Peer { history, is_serving: true.into(), block_count: 0.into() };

@@ -15,7 +15,7 @@ use tovana_prover::Archive;
 
 use crate::boundary_values::generate_network;
 use crate::fixture::{Fixture, UNUSED_KEY};
-use crate::stories::*;
+use crate::scenarios::*;
 
 /// Lists the eras after era 1.
 fn list_later_eras() -> impl Iterator<Item = Era> {
@@ -26,12 +26,12 @@ fn list_later_eras() -> impl Iterator<Item = Era> {
 fn guest_agrees_on_every_step() {
     for era in Era::ALL {
         let mut network = start_funded_era(era);
-        run_bridge_story(&mut network);
-        run_availability_story(&mut network);
-        run_forced_story(&mut network);
+        run_bridge_scenario(&mut network);
+        run_availability_scenario(&mut network);
+        run_forced_scenario(&mut network);
         // In era 2, these imports take two heights.
         network.mine_blocks(90);
-        run_malformed_story(&mut network);
+        run_malformed_scenario(&mut network);
         Fixture::new(&network).check_steps(BaseHeight(0), 1);
     }
 }
@@ -65,7 +65,7 @@ fn guest_agrees_on_prefixes_seals_and_expired_withdrawals() {
         let (mut network, is_era_3) = (start_funded_era(era), era >= Era::Three);
         let (start, owner) = (network.get_height(), Actor::User(7));
         network.seals_deadlines = false;
-        let prefix_length = run_prefix_story(&mut network);
+        let prefix_length = run_prefix_scenario(&mut network);
         assert_eq!(schedule::get_progress(&network.state).segment_count == prefix_length, is_era_3);
         log_expired_withdrawal(&mut network, owner);
         network.settle_log();
@@ -138,7 +138,7 @@ fn operations_of_era_2_are_malformed_in_era_1() {
     for era in Era::ALL {
         let expected: &[_] = if era == Era::One { &["malformed_operation"; 4] } else { &[] };
         let mut network = start_funded_era(era);
-        assert_eq!(run_era_2_story(&mut network), expected);
+        assert_eq!(run_era_2_scenario(&mut network), expected);
         Fixture::new(&network).check_steps(BaseHeight(0), 1);
     }
 }
@@ -150,7 +150,7 @@ fn guest_agrees_on_the_netting_of_deferred_transfers() {
 
 fn check_netting(era: Era) {
     let mut network = start_funded_era(era);
-    let sender = run_netting_story(&mut network).get_address();
+    let sender = run_netting_scenario(&mut network).get_address();
     let fixture = Fixture::new(&network);
     fixture.check_steps(BaseHeight(0), 1);
     let settled = fixture.settle_to(fixture.tip).settlement;
@@ -165,7 +165,7 @@ fn guest_agrees_on_skipped_actions() {
 fn check_skipped_actions(era: Era) {
     let mut network = start_network(era, 5, 1);
     network.fund_genesis();
-    run_takeover_story(&mut network, 5);
+    run_takeover_scenario(&mut network, 5);
     let (start, network_id) = (BaseHeight(network.get_height().0 - 1), network.config.network_id);
     let build_transfer =
         |amount| Action::Transfer { recipient: HONEST.get_address(), amount: Amount(amount) };

@@ -15,7 +15,7 @@ use tovana_protocol::{
     decode, encode,
 };
 
-use crate::stories::{INCLUSION_TIMEOUT, WATCHER, WINDOW};
+use crate::scenarios::{INCLUSION_TIMEOUT, WATCHER, WINDOW};
 
 struct Generator {
     network: TestNetwork,

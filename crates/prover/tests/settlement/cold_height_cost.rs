@@ -20,7 +20,7 @@ use tovana_state::{ColdPolicy, ColdStore, Overlay, Store, Tree};
 
 use crate::fixture::Fixture;
 use crate::height_cost::{build_keyed_payment, build_withdrawal, read_cpu_seconds};
-use crate::stories::start_network;
+use crate::scenarios::start_network;
 
 const ACCOUNT_COUNT: u64 = 2_000_000;
 const RECORD_COUNT: u64 = 50_000_000;

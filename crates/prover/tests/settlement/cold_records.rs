@@ -15,7 +15,7 @@ use tovana_storage::MemoryDisk;
 
 use crate::fixture::Fixture;
 use crate::replay::settle_chain;
-use crate::stories::*;
+use crate::scenarios::*;
 
 const SENDER: Actor = Actor::User(4);
 
@@ -72,7 +72,7 @@ fn list_runs(directory: &Path) -> Vec<PathBuf> {
 #[test]
 fn restarts_replays_and_the_guest_agree_with_a_history_in_memory() {
     let mut network = start_funded_era(Era::NEWEST);
-    run_bridge_story(&mut network);
+    run_bridge_scenario(&mut network);
     run_round(&mut network, 0);
     let (mut fixture, directory) = (Fixture::new(&network), TempDir::new().unwrap());
     // A restart returns to the last snapshot, while the files have later generations.

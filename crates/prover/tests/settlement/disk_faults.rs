@@ -16,7 +16,7 @@ use tovana_storage::{Disk, FailureRates, MemoryDisk};
 
 use crate::fixture::Fixture;
 use crate::replay::settle_chain;
-use crate::stories::*;
+use crate::scenarios::*;
 
 fn list_results(history: &History) -> Vec<(Digest, u64)> {
     let heights = (0..=history.get_head().get_height().0).map(BaseHeight);

@@ -6,13 +6,13 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tovana_circuit::testing::{Liar, Lie, find_call_at, find_contradiction};
+use tovana_circuit::testing::{FaultyAsserter, Lie, find_call_at, find_contradiction};
 use tovana_circuit::{Asserter, Assertion, Player, Statement, execute_step};
 use tovana_protocol::{BaseHeight, ERA_1_PROGRAM_ROOT, MAX_STAGE_COUNT};
 use tovana_prover::{History, Prover};
 
 use crate::fixture::Fixture;
-use crate::stories::*;
+use crate::scenarios::*;
 
 struct Dispute {
     history: Arc<History>,
@@ -25,10 +25,10 @@ struct Dispute {
 
 static DISPUTE: LazyLock<Dispute> = LazyLock::new(|| {
     let mut network = start_funded_network();
-    run_bridge_story(&mut network);
-    run_availability_story(&mut network);
-    run_forced_story(&mut network);
-    run_malformed_story(&mut network);
+    run_bridge_scenario(&mut network);
+    run_availability_scenario(&mut network);
+    run_forced_scenario(&mut network);
+    run_malformed_scenario(&mut network);
     let challenges =
         [HONEST, CHEATER].map(|actor| (actor, network.build_challenge(WATCHER, actor)));
     network.mine_block(challenges.iter().map(|(_, challenge)| challenge.clone()).collect());
@@ -73,11 +73,11 @@ fn choose_position(statement: &Statement, seed: u64) -> [u64; 3] {
 
 /// Returns the assertions up to the one that the challenger can disprove.
 fn play_lie(lie: Lie) -> Vec<Assertion> {
-    let mut liar = Liar::new(DISPUTE.guilty, create_prover(), lie);
+    let mut faulty_asserter = FaultyAsserter::new(DISPUTE.guilty, create_prover(), lie);
     let mut challenger = Player::new(DISPUTE.guilty, create_prover());
-    let mut history = vec![liar.assert_stage(&[], None).unwrap()];
+    let mut history = vec![faulty_asserter.assert_stage(&[], None).unwrap()];
     while let Some(call) = challenger.select_call(&history).unwrap() {
-        history.push(liar.assert_stage(&history, Some(call)).unwrap());
+        history.push(faulty_asserter.assert_stage(&history, Some(call)).unwrap());
     }
     assert!(find_contradiction(&DISPUTE.guilty, &history).is_some(), "{lie:?} wins");
     history

@@ -15,7 +15,7 @@ use tovana_protocol::{
 use tovana_prover::Position;
 
 use crate::fixture::Fixture;
-use crate::stories::{HONEST, sign_transfer, start_network};
+use crate::scenarios::{HONEST, sign_transfer, start_network};
 use crate::worst_case::pad_transaction;
 
 /// About 4 MB.

@@ -9,7 +9,7 @@ use tovana_prover::{History, HistoryError, Position, Prover};
 use tovana_storage::Disk;
 
 use crate::fixture::Fixture;
-use crate::stories::*;
+use crate::scenarios::*;
 
 pub fn settle_chain(fixture: &Fixture, snapshot_interval: u64) -> History {
     let history = fixture.open_history().with_snapshot_interval(snapshot_interval);
@@ -22,8 +22,8 @@ pub fn settle_chain(fixture: &Fixture, snapshot_interval: u64) -> History {
 #[test]
 fn replay_reaches_every_step_after_old_snapshots_are_thinned() {
     let mut network = start_funded_network();
-    run_bridge_story(&mut network);
-    run_forced_story(&mut network);
+    run_bridge_scenario(&mut network);
+    run_forced_scenario(&mut network);
     let fixture = Fixture::new(&network);
     let history = settle_chain(&fixture, 20);
     let snapshot_count = fixture.disk.list_directory("snapshots".as_ref()).unwrap().len();

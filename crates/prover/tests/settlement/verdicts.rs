@@ -9,7 +9,7 @@ use tovana_settlement::{Records, Settlement};
 use tovana_state::Tree;
 
 use crate::fixture::Fixture;
-use crate::stories::*;
+use crate::scenarios::*;
 
 fn settle_chain(network: &TestNetwork) -> Settlement<Tree> {
     let fixture = Fixture::new(network);
@@ -31,8 +31,8 @@ fn judge_claim(network: &mut TestNetwork, claimant: Actor, index: VaultIndex) ->
 #[test]
 fn settled_ledger_equals_the_ledger_at_its_checkpoint() {
     let mut network = start_funded_network();
-    run_bridge_story(&mut network);
-    run_availability_story(&mut network);
+    run_bridge_scenario(&mut network);
+    run_availability_scenario(&mut network);
     let expected = network.state.compute_root();
     network.settle_log();
     assert_eq!(settle_chain(&network).ledger.compute_root(), expected);

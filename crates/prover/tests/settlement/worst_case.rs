@@ -19,7 +19,7 @@ use tovana_prover::Archive;
 
 use crate::deep_trees::deepen_step;
 use crate::fixture::{Fixture, UNUSED_KEY};
-use crate::stories::*;
+use crate::scenarios::*;
 
 /// Checks every `stride`-th step after `start`. Era 2 must hold on the deepest trees too.
 fn check_bound(name: &str, network: &TestNetwork, start: BaseHeight, stride: usize) {

@@ -86,8 +86,8 @@ async fn collect_first_vote(cluster: &mut Cluster, leader_index: usize) -> (Vote
     (Vote::Notarize(proposal), Signature(signature))
 }
 
-/// Returns the leader's status after a report of its two votes, and of two of each liar.
-async fn report_double_vote(liar_count: usize) -> MemberStatus {
+/// Returns the leader's status after a report of its two votes, and of two of each faulty operator.
+async fn report_double_vote(faulty_operator_count: usize) -> MemberStatus {
     let mut cluster = Cluster::configure_era(Era::NEWEST, Default::default(), 4).await;
     cluster.tuning.proposal_timeout_ms = 60_000;
     MockPeer::start(&cluster, Vec::new()).await;
@@ -99,7 +99,7 @@ async fn report_double_vote(liar_count: usize) -> MemberStatus {
     let (leader, ledger) = (cluster.nodes[leader_index].actor, &mut cluster.ledger);
     let own = Equivocation { operator: leader.get_address(), epoch: 0, view: 1, votes };
     let mut evidence = vec![own.clone()];
-    for offset in 1..=liar_count {
+    for offset in 1..=faulty_operator_count {
         let key = cluster.nodes[(leader_index + offset) % 4].actor.derive_key();
         let votes = votes.map(|(vote, _)| {
             (vote, key.sign_message(&vote.build_message(&ledger.config.network_id, 0, 1)))

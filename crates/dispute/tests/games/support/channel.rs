@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use tovana_base::{Ledger, build_genesis_block};
-use tovana_circuit::testing::{Liar, Lie, ToyTrace};
+use tovana_circuit::testing::{FaultyAsserter, Lie, ToyTrace};
 use tovana_circuit::{Asserter, Assertion, Player, Selection, StageId, Statement};
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{Acceptance, ChannelSeed, Confirmation, Offer, derive_labels};
@@ -126,8 +126,8 @@ impl Fixture {
         Player::new(self.get_statement(), self.trace.clone())
     }
 
-    pub fn build_liar(&self, lie: Lie) -> Liar<ToyTrace> {
-        Liar::new(self.get_statement(), self.trace.clone(), lie)
+    pub fn build_faulty_asserter(&self, lie: Lie) -> FaultyAsserter<ToyTrace> {
+        FaultyAsserter::new(self.get_statement(), self.trace.clone(), lie)
     }
 
     /// Signs the Assert with which `lie` answers `selection`, or else the first one.
@@ -138,7 +138,7 @@ impl Fixture {
         selection: Option<&Selection>,
     ) -> bitcoin::Transaction {
         let (keys, call) = (get_claimant_keys(), selection.map(|selection| selection.call));
-        let assertion = self.build_liar(lie).assert_stage(history, call).unwrap();
+        let assertion = self.build_faulty_asserter(lie).assert_stage(history, call).unwrap();
         let labels = derive_labels(&keys, &self.offer);
         self.graph.sign_assert(&labels, &assertion, selection, &keys.claim)
     }

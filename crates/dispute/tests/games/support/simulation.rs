@@ -43,7 +43,7 @@ impl Party {
     }
 
     pub fn build_cheater(fixture: &Fixture, lie: Lie) -> Self {
-        Self::from_asserter(fixture, fixture.build_liar(lie))
+        Self::from_asserter(fixture, fixture.build_faulty_asserter(lie))
     }
 
     pub fn build_honest_challenger(fixture: &Fixture) -> Self {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rayon::prelude::*;
-use tovana_circuit::testing::{Liar, Lie, find_contradiction};
+use tovana_circuit::testing::{FaultyAsserter, Lie, find_contradiction};
 use tovana_circuit::{Asserter as _, Player, Statement};
 use tovana_ledger::schedule::get_settled_position;
 use tovana_ledger::testkit::{Actor, TestNetwork};
@@ -211,22 +211,27 @@ fn forty_games_about_archived_heights_are_won_in_time_from_the_mirror_alone() {
         let step_count = cheater_history.get_step_count(*height).unwrap();
         let position = [u64::from(height.0) - 1, step_count - 3, 100].map(Some);
         let lie = Lie { position, ..Lie::deepest(height.0.into()) };
-        let mut liar = Liar::new(statement, create_prover(&cheater_history), lie);
-        let assertions = vec![liar.assert_stage(&[], None).unwrap()];
-        (liar, Player::new(statement, create_prover(&watcher.history)), assertions)
+        let mut faulty_asserter =
+            FaultyAsserter::new(statement, create_prover(&cheater_history), lie);
+        let assertions = vec![faulty_asserter.assert_stage(&[], None).unwrap()];
+        (faulty_asserter, Player::new(statement, create_prover(&watcher.history)), assertions)
     };
     let mut games = Vec::from_iter(disputed_heights[..GAME_COUNT].iter().map(start_game));
 
     // The games are in step, so all their replays fall into the same rounds.
     let mut max_round_blocks = 0;
     while !games.is_empty() {
-        let play_round = |(mut liar, mut player, mut assertions): (Liar<_>, Player<_>, Vec<_>)| {
+        let play_round = |(mut faulty_asserter, mut player, mut assertions): (
+            FaultyAsserter<_>,
+            Player<_>,
+            Vec<_>,
+        )| {
             let Some(call) = player.select_call(&assertions).unwrap() else {
                 assert!(find_contradiction(&statement, &assertions).is_some());
                 return None;
             };
-            assertions.push(liar.assert_stage(&assertions, Some(call)).unwrap());
-            Some((liar, player, assertions))
+            assertions.push(faulty_asserter.assert_stage(&assertions, Some(call)).unwrap());
+            Some((faulty_asserter, player, assertions))
         };
         games = games.into_par_iter().filter_map(play_round).collect();
         max_round_blocks = max_round_blocks.max(watcher.take_elapsed_blocks());

@@ -52,27 +52,28 @@ fn only_votes_that_no_lost_journal_explains_cost_the_stake() {
 }
 
 #[test]
-fn tolerated_liars_cannot_slash_an_operator_that_lost_its_journal() {
+fn tolerated_faulty_operators_cannot_slash_an_operator_that_lost_its_journal() {
     let mut network = start_network(ERA, 8);
     let (votes, finalizations) = ([Finalize(FIRST), Nullify], [Finalize(FIRST), Finalize(SECOND)]);
     let former = sign_votes(&network, 7, 5, finalizations);
     report_votes(&mut network, std::slice::from_ref(&former)).unwrap();
     finish_epoch(&mut network);
-    let [victim, liar, third] = [0, 1, 2].map(|index| sign_votes(&network, index, 5, votes));
+    let [victim, faulty_operator, third] =
+        [0, 1, 2].map(|index| sign_votes(&network, index, 5, votes));
     let forge_vote = |index: usize| {
         let mut forged = third.clone();
-        forged.votes[index] = liar.votes[index];
+        forged.votes[index] = faulty_operator.votes[index];
         forged
     };
     for (entry, expected) in [
-        (liar.clone(), "unordered_signers"),
+        (faulty_operator.clone(), "unordered_signers"),
         (former, "no_equivocation"),
         (sign_votes(&network, 2, 6, votes), "no_equivocation"),
         (sign_votes(&network, 99, 5, votes), "not_a_member"),
         (forge_vote(0), "invalid_signature"),
         (forge_vote(1), "invalid_signature"),
     ] {
-        let evidence = [victim.clone(), liar.clone(), entry];
+        let evidence = [victim.clone(), faulty_operator.clone(), entry];
         assert_eq!(report_votes(&mut network, &evidence), Err(expected));
     }
     let takeovers = sign_votes(&network, 0, 0, finalizations);
@@ -80,7 +81,7 @@ fn tolerated_liars_cannot_slash_an_operator_that_lost_its_journal() {
 }
 
 #[test]
-fn liars_do_not_lower_the_threshold_by_leaving() {
+fn faulty_operators_do_not_lower_the_threshold_by_leaving() {
     let mut network = start_network(ERA, 10);
     (1..4).for_each(|index| network.execute_action(Operator(index), Action::Leave).unwrap());
     finish_epoch(&mut network);

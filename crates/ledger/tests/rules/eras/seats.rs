@@ -169,7 +169,8 @@ fn announcements_are_limited_for_each_height() {
     assert_eq!(ERAS.map(run_history), [[9, 9], [4, 4]]);
 }
 
-/// Otherwise the tolerated liars and the first honest operators to return evict all the others.
+/// Otherwise the tolerated faulty operators and the first honest operators to return evict all the
+/// others.
 #[test]
 fn silence_counts_only_from_the_end_of_an_outage() {
     let mut network = start_network(ERA, 10);

@@ -57,7 +57,7 @@ pub fn mine_demand(network: &mut TestNetwork) {
 }
 
 /// Transfers, a withdrawal, true and false Claims, Challenges, a Repay and a Reject.
-pub fn run_bridge_story(network: &mut TestNetwork) {
+pub fn run_bridge_scenario(network: &mut TestNetwork) {
     network.execute_operation(&sign_transfer(network, 0)).unwrap();
     let (withdrawal, connector) = network.build_withdrawal(Actor::User(1), Amount(900));
     let position = network.mine_block(vec![connector]);
@@ -83,7 +83,7 @@ pub fn run_bridge_story(network: &mut TestNetwork) {
 }
 
 /// Each operation that era 2 adds, posted or logged. Returns the error codes of the logged ones.
-pub fn run_era_2_story(network: &mut TestNetwork) -> Vec<&'static str> {
+pub fn run_era_2_scenario(network: &mut TestNetwork) -> Vec<&'static str> {
     let mut error_codes = Vec::new();
     for (index, is_posted) in [(2, true), (3, false)] {
         let user = Actor::User(index);
@@ -143,7 +143,7 @@ pub fn run_era_2_story(network: &mut TestNetwork) -> Vec<&'static str> {
 }
 
 /// A checkpoint that is voided, and then one that is demanded and posted.
-pub fn run_availability_story(network: &mut TestNetwork) {
+pub fn run_availability_scenario(network: &mut TestNetwork) {
     network.post_checkpoint();
     mine_demand(network);
     network.mine_until(network.get_height().add_blocks(2 * WINDOW));
@@ -160,7 +160,7 @@ pub fn run_availability_story(network: &mut TestNetwork) {
 
 /// A withheld checkpoint that has a posted prefix, and a longer one whose data is missing. Returns
 /// the length of the posted one.
-pub fn run_prefix_story(network: &mut TestNetwork) -> u64 {
+pub fn run_prefix_scenario(network: &mut TestNetwork) -> u64 {
     let [posted, unposted, _] = [0, 1, 2].map(|sender| {
         network.execute_operation(&sign_transfer(network, sender)).unwrap();
         network.quorum.clone()
@@ -188,7 +188,7 @@ pub fn log_expired_withdrawal(network: &mut TestNetwork, owner: Actor) {
 }
 
 /// A posted transfer that no checkpoint imports, forced progress, and a resumption.
-pub fn run_forced_story(network: &mut TestNetwork) {
+pub fn run_forced_scenario(network: &mut TestNetwork) {
     let posted = network.build_posted(&[sign_transfer(network, 3)]);
     network.mine_block(vec![posted]);
     network.mine_until(network.get_height().add_blocks(INCLUSION_TIMEOUT + 2));
@@ -196,7 +196,7 @@ pub fn run_forced_story(network: &mut TestNetwork) {
 }
 
 /// An exit that overtakes a transfer and its refund, which settlement then nets. Returns their sender.
-pub fn run_netting_story(network: &mut TestNetwork) -> Actor {
+pub fn run_netting_scenario(network: &mut TestNetwork) -> Actor {
     let [first, second] = [4, 5].map(Actor::User);
     let amount = Amount(network.get_balance(first).0 / 2);
     for (sender, recipient) in [(first, second), (second, first)] {
@@ -216,7 +216,7 @@ pub fn run_netting_story(network: &mut TestNetwork) -> Actor {
 }
 
 /// A forced epoch boundary unseats the last of `operator_count` operators, and the others take over.
-pub fn run_takeover_story(network: &mut TestNetwork, operator_count: u32) {
+pub fn run_takeover_scenario(network: &mut TestNetwork, operator_count: u32) {
     let mut quorum = network.quorum.clone();
     network.post_checkpoint();
     let leave = network.sign_action(Actor::Operator(operator_count - 1), Action::Leave);
@@ -239,7 +239,7 @@ pub fn run_takeover_story(network: &mut TestNetwork, operator_count: u32) {
 }
 
 /// Seeded mutations of every operation and tag that the network has seen, certified by the quorum.
-pub fn run_malformed_story(network: &mut TestNetwork) {
+pub fn run_malformed_scenario(network: &mut TestNetwork) {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut mutate = |mut bytes: Vec<u8>| {
         let index = random.random_range(0..bytes.len());

@@ -58,18 +58,18 @@ impl Lie {
     }
 }
 
-pub struct Liar<T> {
+pub struct FaultyAsserter<T> {
     player: Player<T>,
     lie: Lie,
 }
 
-impl<T: Trace> Liar<T> {
+impl<T: Trace> FaultyAsserter<T> {
     pub fn new(statement: Statement, trace: T, lie: Lie) -> Self {
         Self { player: Player::new(statement, trace), lie }
     }
 }
 
-impl<T: Trace> Asserter for Liar<T> {
+impl<T: Trace> Asserter for FaultyAsserter<T> {
     fn assert_stage(
         &mut self,
         history: &[Assertion],
