@@ -1,6 +1,7 @@
 //! The tasks of a replica. They stop together for a rollback, a takeover, a jump or a repair of the
 //! index, and then start from the new head.
 
+use std::any::Any;
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tovana_ledger::schedule::TakeoverRecord;
 use tovana_protocol::SideHeight;
+use tovana_state::ColdError;
 
 use crate::archiving::{archive_history, retry_after_archive_errors, scrub_archive};
 use crate::chain::{Chain, write_snapshots};
@@ -79,15 +81,19 @@ impl FailureSignal {
     ) -> Option<T> {
         let result =
             cancellation.run_until_cancelled(AssertUnwindSafe(task).catch_unwind()).await?;
-        match result.map_err(|_| self.report_panic(name)).ok()? {
+        match result.map_err(|payload| self.report_panic(name, payload)).ok()? {
             // The supervisor replaces the index, and starts the task again.
             Err(StoreError::IndexDamaged) => None,
             result => self.check(result),
         }
     }
 
-    fn report_panic(&self, task: &'static str) {
-        self.report(Failure::Task { task, reason: "panic".to_owned() });
+    /// A failed read of a cold record unwinds too, with its error as the payload.
+    fn report_panic(&self, task: &'static str, payload: Box<dyn Any + Send>) {
+        self.report(match payload.downcast::<ColdError>() {
+            Ok(error) => StoreError::from(*error).into(),
+            Err(_) => Failure::Task { task, reason: "panic".to_owned() },
+        });
     }
 }
 
@@ -198,8 +204,8 @@ impl Generation {
     fn spawn_thread(&self, name: &'static str, task: impl Future<Output = ()> + Send + 'static) {
         let (failure, token) = (self.failure.clone(), self.tracker.token());
         let run = async move {
-            if AssertUnwindSafe(task).catch_unwind().await.is_err() {
-                failure.report_panic(name);
+            if let Err(payload) = AssertUnwindSafe(task).catch_unwind().await {
+                failure.report_panic(name, payload);
             }
             drop(token);
         };

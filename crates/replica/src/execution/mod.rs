@@ -20,7 +20,7 @@ use tovana_ledger::statement::{SegmentEntries, record_segment};
 use tovana_ledger::{Ledger, LedgerError, Origin, Queries, list_transfer_keys, schedule};
 use tovana_protocol::{BaseHeight, NetworkId, Operation, Segment};
 use tovana_signatures::SignatureCache;
-use tovana_state::{ColdStore, Overlay, Store, Tree};
+use tovana_state::{ColdStore, Overlay, Store, Tree, catch_cold_error};
 
 use self::host::Host;
 pub use self::host::PostedOperation;
@@ -117,9 +117,12 @@ impl Executor {
         })
     }
 
-    /// Runs `work` on the execution thread.
-    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.thread.run(work).await
+    /// Runs `work` on the execution thread, and returns a failed read of a cold record as an error.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        self.thread.run(|| catch_cold_error(work)?).await
     }
 
     /// Appends `segments` to `state`. Waits for the base blocks that they import.
@@ -179,7 +182,8 @@ impl Executor {
         Ok(execution)
     }
 
-    /// Passes `run` a function that executes one verified operation on `store`.
+    /// Passes `run` a function that executes one verified operation on `store`. After an error,
+    /// the caller must drop `store`.
     pub fn execute_operations<T>(
         &self,
         store: &mut impl Store,
@@ -188,9 +192,10 @@ impl Executor {
         let mut host = Host::new(&self.base, &self.signatures);
         let config = store.get_config();
         let mut ledger = Ledger::new(&config, store, &mut host);
-        let result = run(&mut |segment_index, operation| {
+        let mut execute = |segment_index, operation: &_| {
             ledger.execute_operation(Origin::Segment(segment_index), operation)
-        });
+        };
+        let result = catch_cold_error(|| run(&mut execute))?;
         host.finish().map(|()| result)
     }
 

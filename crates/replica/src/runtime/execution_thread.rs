@@ -2,7 +2,7 @@
 //!
 //! It belongs to no `rayon` pool, so the parallel parts of a job run on the global one.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use tokio::sync::{mpsc, oneshot};
 
@@ -19,22 +19,23 @@ impl ExecutionThread {
         let (sender, mut jobs) = mpsc::channel::<Job>(MAX_QUEUED_JOBS);
         std::thread::Builder::new().name("execution".to_owned()).spawn(move || {
             while let Some(job) = jobs.blocking_recv() {
-                // A panic drops the job's result sender, which the caller reports.
-                catch_unwind(AssertUnwindSafe(job)).ok();
+                job();
             }
         })?;
         Ok(Self(sender))
     }
 
+    /// If `work` unwinds, the caller continues to unwind with the same payload.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = oneshot::channel();
         let job = move || {
             // Consensus cancels the work for a view that it has left.
             if !sender.is_closed() {
-                sender.send(work()).ok();
+                sender.send(catch_unwind(AssertUnwindSafe(work))).ok();
             }
         };
         self.0.send(Box::new(job)).await.ok();
-        receiver.await.expect("execution panicked")
+        let result = receiver.await.expect("the thread runs every job while this handle exists");
+        result.unwrap_or_else(|payload| resume_unwind(payload))
     }
 }

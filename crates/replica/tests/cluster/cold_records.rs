@@ -10,7 +10,7 @@ use tovana_ledger::{LedgerError, Queries};
 use tovana_protocol::{
     Action, Amount, Digest, Domain, Operation, Parameters, Payment, PaymentIdentity, PaymentKind,
 };
-use tovana_replica::SubmitError;
+use tovana_replica::{Failure, StoreError, SubmitError};
 
 use crate::cluster::{Cluster, wait_for};
 
@@ -33,6 +33,12 @@ fn list_runs(cluster: &Cluster, index: usize) -> Vec<PathBuf> {
     let entries = fs::read_dir(cluster.get_directory(index).join("cold-ledger")).unwrap();
     let paths = entries.map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension() == Some("run".as_ref())).collect()
+}
+
+fn corrupt_runs(cluster: &Cluster, index: usize) {
+    for path in list_runs(cluster, index) {
+        fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    }
 }
 
 /// Waits until the node at `index` has every record, and most of them on disk.
@@ -84,9 +90,7 @@ async fn cold_keys_stay_provable_and_a_corrupt_file_is_unavailable_until_it_is_r
         Err(SubmitError::Rejected(LedgerError::DuplicatePayment { nonce: 7 }))
     ));
 
-    for path in list_runs(&cluster, WATCHER) {
-        fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
-    }
+    corrupt_runs(&cluster, WATCHER);
     let (client, sender) = (cluster.build_client([WATCHER]), SENDER.get_address());
     let parameters: [&(dyn std::fmt::Display + Sync); 2] = [&sender, &derive_key(0)];
     let result = client.get_nodes()[0].call(&route::GET_PAYMENT_RECORD, &parameters, &()).await;
@@ -94,7 +98,12 @@ async fn cold_keys_stay_provable_and_a_corrupt_file_is_unavailable_until_it_is_r
         matches!(&result, Err(NodeError::Refused(it)) if it.code == ErrorCode::Unavailable),
         "{result:?}"
     );
-    wait_for(cluster.get_replica(WATCHER).wait_for_failure()).await;
+    // The new records lie below stubs, so the execution of their blocks reads the files.
+    let payments = (0..50).map(|it| sign_payment(&cluster, nonce + it, 2 * PAYMENT_COUNT + it));
+    let receipts = payments.map(|payment| cluster.get_replica(0).execute(payment));
+    wait_for(futures::future::try_join_all(receipts)).await.unwrap();
+    let failure = wait_for(cluster.get_replica(WATCHER).wait_for_failure()).await;
+    assert!(matches!(failure, Failure::Store(_)), "{failure}");
     cluster.stop_node(WATCHER).await;
     cluster.start_node(WATCHER).await;
     check_records(&cluster, WATCHER).await;
@@ -107,4 +116,9 @@ async fn cold_keys_stay_provable_and_a_corrupt_file_is_unavailable_until_it_is_r
     let start = exported.windows(4).position(|window| window == b"TVST").unwrap();
     let tree = tovana_state::Tree::read_snapshot(&exported[start..]).unwrap();
     assert!(tree.get_payment_record(sender, derive_key(0)).is_some());
+
+    corrupt_runs(&cluster, 0);
+    let repeat = sign_payment(&cluster, nonce + 50, 7);
+    let result = wait_for(cluster.get_replica(0).execute(repeat)).await;
+    assert!(matches!(result, Err(SubmitError::Store(StoreError::ColdRead(_)))), "{result:?}");
 }
