@@ -12,7 +12,12 @@ use crate::chain::Chain;
 use crate::runtime::{self, Instant};
 use crate::{StoreError, SubmitError, View, run_blocking};
 
-const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+/// A pass executes the whole backlog. At a fixed interval, the passes would take the CPU time that
+/// the chain needs to drain that backlog, so the pause is this many times the last pass.
+const INTERVAL_PER_DURATION: u32 = 16;
+/// Bounds the pause after a pass during which the process was suspended.
+const MAX_EVICTION_INTERVAL: Duration = Duration::from_secs(4);
 /// Longer, because it scans every operation.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An owned operation that is still waiting after this time is checked again.
@@ -22,9 +27,10 @@ const OWNED_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Never returns.
 pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
-    let mut next_expiry = Instant::now();
+    let (mut next_expiry, mut pass_duration) = (Instant::now(), Duration::ZERO);
     loop {
-        runtime::sleep(EVICTION_INTERVAL).await;
+        let interval = INTERVAL_PER_DURATION * pass_duration;
+        runtime::sleep(interval.clamp(MIN_EVICTION_INTERVAL, MAX_EVICTION_INTERVAL)).await;
         let (chain, now) = (Arc::clone(&chain), Instant::now());
         let is_expiry_due = now >= next_expiry;
         if is_expiry_due {
@@ -37,6 +43,7 @@ pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
             }
         })
         .await;
+        pass_duration = now.elapsed();
     }
 }
 

@@ -36,6 +36,16 @@ impl Room {
 }
 
 impl Mempool {
+    /// Whether no new operation of any sender has room.
+    pub(super) fn is_full(&self) -> bool {
+        !self.measure_room(&mut self.congestion.lock(), Instant::now()).admits(0)
+    }
+
+    /// Whether this node has just refused an operation for lack of room.
+    pub(super) fn is_congested(&self) -> bool {
+        self.congestion.lock().is_refusing(Instant::now())
+    }
+
     /// Refuses what [`Self::insert_owned`] would refuse, before it is verified, which keeps overload
     /// cheap. Returns the number of refusals.
     pub(super) fn screen_owned(

@@ -6,7 +6,9 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -27,6 +29,9 @@ const SMALL_REQUESTS_PER_BATCH: usize = 512;
 const MAX_LARGE_JOBS: usize = 3;
 /// About 100,000 transfers.
 const MAX_LARGE_QUEUE_BYTES: usize = 16 * 1024 * 1024;
+/// During a congestion, a large request that waits this long is refused. A client repeats an
+/// unanswered request at other nodes, so late refusals would multiply the load. A burst may wait.
+const CONGESTED_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(super) struct Request {
     pub operations: Vec<Vec<u8>>,
@@ -56,7 +61,7 @@ impl Default for RequestQueue {
 }
 
 /// Returns the IDs of the operations once each is in the mempool or has an outcome. Returns `None`
-/// if the queue is full, and then sends no outcome.
+/// if it refuses the whole request unread, and then sends no outcome.
 pub(super) async fn admit_request(
     chain: &Arc<Chain>,
     request: Request,
@@ -64,8 +69,19 @@ pub(super) async fn admit_request(
     let (queue, chain) = (&chain.mempool.requests, Arc::clone(chain));
     let byte_count: usize = request.operations.iter().map(Vec::len).sum();
     if byte_count > MAX_SMALL_BYTES {
+        // Decoding and hashing what has no room would take the CPU time that makes room.
+        if request.operations.len() > 1 && chain.mempool.is_full() {
+            return None;
+        }
         let _queued = queue.large_bytes.try_acquire_many(byte_count as u32).ok()?;
-        let job = Arc::clone(&queue.large_jobs).acquire_owned().await;
+        let mut permit = pin!(Arc::clone(&queue.large_jobs).acquire_owned());
+        let job = loop {
+            match runtime::timeout(CONGESTED_QUEUE_TIMEOUT, &mut permit).await {
+                Ok(job) => break job,
+                Err(_) if chain.mempool.is_congested() => return None,
+                Err(_) => {}
+            }
+        };
         // The job keeps its permit even if the client cancels the request.
         return run_blocking(move || (admit_batch(&chain, vec![request]), job)).await.0.pop();
     }
