@@ -15,6 +15,7 @@ use tovana_harness::load::{
     AmountLimits, BridgeWorkload, HotAccount, Load, LoadOptions, Request, Workload, read_trace,
 };
 use tovana_node::genesis::NETWORK_FILE_NAME;
+use tovana_protocol::Amount;
 
 use crate::output::print_result;
 use crate::process::wait_for_shutdown;
@@ -63,6 +64,9 @@ pub struct Arguments {
     /// Retry a transfer for which a node has no room, as wallets do, instead of recording a refusal.
     #[arg(long)]
     retry_overloaded: bool,
+    /// Send each transfer under a new idempotency key, for which the ledger stores a record.
+    #[arg(long = "keyed")]
+    is_keyed: bool,
     /// The number of processes that share the load. Give all of them the same other options.
     #[arg(long, value_name = "N", default_value = "1")]
     instance_count: NonZeroU64,
@@ -90,6 +94,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let history = HistoryWriter::create(&arguments.output_directory)?;
     network.save(&arguments.output_directory.join(NETWORK_FILE_NAME))?;
     let client = Client::new(network)?;
+    ensure!(
+        !arguments.is_keyed || client.has_payment_identities(),
+        "--keyed needs a network of era 2 or later"
+    );
     client.prefer_nearby_operators().await;
     let mut load = match &arguments.trace {
         Some(path) => {
@@ -98,9 +106,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             arguments.start_load(&client, &history, requests.into_iter()).await?
         }
         None => {
-            let transfers = arguments.build_workload(&devnet);
-
-            transfers.check_fees(client.get_rules().get_fees().transfer_fee)?;
+            let (transfers, fees) =
+                (arguments.build_workload(&devnet), client.get_rules().get_fees());
+            let record_fee = if arguments.is_keyed { fees.record_fee } else { Amount::ZERO };
+            transfers.check_fees(fees.transfer_fee.saturating_add(record_fee))?;
             let requests = BridgeWorkload::new(
                 &transfers,
                 arguments.deposit_count,
@@ -160,6 +169,7 @@ impl Arguments {
             bridge_timeout: self.bridge_timeout,
             batch_interval: self.batch_interval,
             retries_overloaded: self.retry_overloaded,
+            is_keyed: self.is_keyed,
             start_time: self.start_time,
         };
         eprintln!("Deriving keys and reading nonces.");

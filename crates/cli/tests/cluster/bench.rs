@@ -38,7 +38,7 @@ async fn rate_and_trace_are_served_without_one_operator() {
     let directory = &fixture.options.output_directory;
 
     let run_instance = async |index: &str| {
-        let arguments = [
+        let mut arguments = vec![
             "--rate=200",
             "--duration=3s",
             "--deposits=2",
@@ -49,6 +49,7 @@ async fn rate_and_trace_are_served_without_one_operator() {
             "--instance-index",
             index,
         ];
+        arguments.extend((index == "1").then_some("--keyed"));
         run_bench(&devnet, &directory.join(index), &arguments).await
     };
     let kill_operator = async {

@@ -68,6 +68,8 @@ pub struct LoadOptions {
     pub batch_interval: Duration,
     /// Whether a transfer for which a node has no room is retried, or recorded as refused.
     pub retries_overloaded: bool,
+    /// Whether each transfer is a payment under a new idempotency key. It needs era 2 or later.
+    pub is_keyed: bool,
     /// The time of offset 0. By default it is as soon as the accounts are ready.
     pub start_time: Option<SystemTime>,
 }
@@ -112,6 +114,7 @@ impl Default for LoadOptions {
             bridge_timeout: Duration::from_secs(3_600),
             batch_interval: Duration::from_millis(5),
             retries_overloaded: true,
+            is_keyed: false,
             start_time: None,
         }
     }

@@ -13,7 +13,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tovana_client::api::ErrorCode;
 use tovana_client::{Client, Resolution, Submission};
-use tovana_protocol::{Action, Amount, Operation, OperationId, encode};
+use tovana_protocol::{
+    Action, Amount, Digest, Domain, Operation, OperationId, Payment, PaymentIdentity, PaymentKind,
+    encode,
+};
 
 use super::LoadOptions;
 use super::accounts::Accounts;
@@ -45,6 +48,7 @@ pub(super) struct TransferSender {
     history: HistoryWriter,
     timeout_us: u64,
     retries_overloaded: bool,
+    is_keyed: bool,
     permits: Arc<Semaphore>,
     retries: CancellationToken,
 }
@@ -62,6 +66,7 @@ impl TransferSender {
             history: history.clone(),
             timeout_us: options.transfer_timeout.as_micros() as u64,
             retries_overloaded: options.retries_overloaded,
+            is_keyed: options.is_keyed,
             permits: Arc::new(Semaphore::new(MAX_UNRESOLVED_TRANSFERS)),
             retries: CancellationToken::new(),
         }
@@ -227,8 +232,16 @@ impl TransferSender {
     }
 
     fn sign_transfer(&self, transfer: &Transfer) -> Vec<u8> {
-        let recipient = self.accounts.get_address(transfer.recipient);
-        let action = Action::Transfer { recipient, amount: transfer.amount };
+        let (recipient, amount) = (self.accounts.get_address(transfer.recipient), transfer.amount);
+        let action = if self.is_keyed {
+            // A key belongs to its sender, and each nonce of a sender executes once.
+            let key = Digest::hash_value(Domain::IdempotencyKey, &transfer.nonce);
+            let identity = PaymentIdentity::from_key(key);
+            let kind = PaymentKind::Transfer { recipient, amount };
+            Action::Pay(Payment { identity, reference: String::new(), kind }.into())
+        } else {
+            Action::Transfer { recipient, amount }
+        };
         encode(&Operation::from(self.accounts.sign_action(transfer.sender, transfer.nonce, action)))
     }
 

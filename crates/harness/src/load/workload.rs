@@ -51,11 +51,11 @@ impl Workload {
     }
 
     /// Fails if fees would exhaust the busiest sender, whose later transfers would be refused.
-    pub fn check_fees(&self, transfer_fee: Amount) -> anyhow::Result<()> {
-        let required = (2.0 * self.count_busiest_transfers() * transfer_fee.0 as f64) as u64;
+    pub fn check_fees(&self, fee: Amount) -> anyhow::Result<()> {
+        let required = (2.0 * self.count_busiest_transfers() * fee.0 as f64) as u64;
         ensure!(
             required <= self.starting_balance.0,
-            "starting_balance is {}; with transfer_fee {transfer_fee}, this load needs {required}",
+            "starting_balance is {}; with a fee of {fee}, this load needs {required}",
             self.starting_balance
         );
         Ok(())
