@@ -1,10 +1,12 @@
 //! An immutable view of the finalized chain, cheap to share.
 
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Suspension};
-use tovana_protocol::{CertifiedHeader, Committee, Genesis, Header, StateCommitment};
+use tovana_protocol::{Address, CertifiedHeader, Committee, Genesis, Header, StateCommitment};
 use tovana_state::Tree;
 
 use crate::execution::{ChainState, HeadState, LogState};
@@ -31,13 +33,26 @@ pub struct View {
     /// The tree that `header` certifies. `None` after a restart, or if that root is false.
     pub parent_tree: Option<Tree>,
     pub(crate) commit_time: Instant,
+    /// Every submission needs these two, and each read of `state` costs a path of cache misses.
+    receipt_permission: OnceLock<Result<(), Suspension>>,
+    live_watchers: OnceLock<BTreeSet<Address>>,
 }
 
 impl View {
     /// Uses the parameters of the state's own era, because a replica runs through an upgrade.
     pub fn check_receipts_allowed(&self) -> Result<(), Suspension> {
-        let parameters = self.state.get_config().parameters;
-        schedule::check_receipts_allowed(&self.state, &parameters, &self.header)
+        *self.receipt_permission.get_or_init(|| {
+            let parameters = self.state.get_config().parameters;
+            schedule::check_receipts_allowed(&self.state, &parameters, &self.header)
+        })
+    }
+
+    /// Returns the live watchers of the roster at the imported height.
+    pub(crate) fn get_live_watchers(&self) -> &BTreeSet<Address> {
+        self.live_watchers.get_or_init(|| {
+            let roster = self.state.get_roster(self.state.get_imported_height());
+            roster.into_iter().flat_map(|roster| roster.live_watchers).collect()
+        })
     }
 
     pub(crate) fn new(
@@ -60,6 +75,8 @@ impl View {
             parent_tree,
             epoch,
             commit_time: Instant::now(),
+            receipt_permission: OnceLock::new(),
+            live_watchers: OnceLock::new(),
         }
     }
 

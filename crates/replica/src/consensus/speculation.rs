@@ -20,7 +20,7 @@ use crate::chain::Chain;
 use crate::execution::{ChainState, Violation};
 use crate::runtime;
 use crate::segment::{CheckedSegment, MIN_SEGMENTS_PER_JOB};
-use crate::{StoreError, View, run_blocking};
+use crate::{StoreError, View, run_blocking, run_unless_small};
 
 /// An invalid block has no state, and its descendants are not executed.
 pub type Verdict<T> = Result<T, Violation>;
@@ -93,7 +93,7 @@ impl Executed {
     pub async fn get_commitment(&self) -> &StateCommitment {
         let compute = || {
             let state = self.state.clone();
-            run_blocking(move || state.compute_commitment())
+            run_unless_small(state.tree.is_hashed(), move || state.compute_commitment())
         };
         self.commitment.get_or_init(compute).await
     }

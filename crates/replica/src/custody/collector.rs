@@ -14,7 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tovana_api::CustodyStatement;
 use tovana_protocol::Address;
 
-use super::{STATEMENTS_PATH, SignedStatement, list_live_watchers};
+use super::{STATEMENTS_PATH, SignedStatement};
 use crate::StoreError;
 use crate::chain::Chain;
 use crate::runtime::{self, Instant};
@@ -89,7 +89,7 @@ async fn measure_watchers(chain: &Chain) -> ! {
     let mut statements = collector.statements.subscribe();
     loop {
         let view = chain.wait_for_view(|view| view.header.segment_count > segment_count).await;
-        let watchers = list_live_watchers(&view);
+        let watchers = view.get_live_watchers().clone();
         segment_count = view.header.segment_count;
         drop(view);
         let signatures = statements.wait_for(|statements| {
@@ -105,7 +105,7 @@ async fn follow_signers(chain: &Arc<Chain>, peers: &Peers) -> ! {
     let (mut guards, mut tasks) = (BTreeMap::<Address, DropGuard>::new(), FuturesUnordered::new());
     loop {
         let mut signers = collector.list_demanded_signers();
-        signers.extend(list_live_watchers(&chain.get_view()));
+        signers.extend(chain.get_view().get_live_watchers());
         guards.retain(|signer, _| signers.contains(signer));
         for signer in signers {
             guards.entry(signer).or_insert_with(|| {

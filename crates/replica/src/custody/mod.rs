@@ -12,17 +12,13 @@ mod limits;
 mod release;
 mod signer;
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_api::CustodyStatement;
-use tovana_ledger::Queries;
-use tovana_protocol::{Address, Signature};
+use tovana_protocol::Signature;
 
 pub use self::collector::{Collector, collect_statements};
 pub use self::limits::{CustodyLimit, check_custody_limits};
 pub use self::signer::{Signer, sign_statements, stream_statements};
-use crate::View;
 
 /// A stream of frames, each a [`SignedStatement`]. A node signs only while it has a subscriber.
 pub const STATEMENTS_PATH: &str = "/v1/sync/custody";
@@ -31,9 +27,4 @@ pub const STATEMENTS_PATH: &str = "/v1/sync/custody";
 pub struct SignedStatement {
     statement: CustodyStatement,
     signature: Signature,
-}
-
-fn list_live_watchers(view: &View) -> BTreeSet<Address> {
-    let roster = view.state.get_roster(view.state.get_imported_height());
-    roster.into_iter().flat_map(|roster| roster.live_watchers).collect()
 }

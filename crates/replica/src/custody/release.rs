@@ -7,8 +7,8 @@ use std::time::Duration;
 use tovana_api::{Custody, CustodyRequest, ReceiptResponse, ReceiptWithCustody, SignedLog};
 use tovana_protocol::{Address, Committee, Digest, Header, Receipt};
 
+use super::SignedStatement;
 use super::collector::{DEMAND_LIFETIME, Statements, WATCHER_TIMEOUT, has_signed};
-use super::{SignedStatement, list_live_watchers};
 use crate::chain::Chain;
 use crate::runtime::Instant;
 use crate::{Replica, StoreError, SubmitError, run_unless_small, runtime};
@@ -44,7 +44,7 @@ impl Replica {
     pub(crate) fn prepare_custody(&self, request: Option<&CustodyRequest>) {
         let (collector, view) = (&self.chain.custody_collector, self.get_view());
         let needs_operators = |CustodyRequest { watchers }: &CustodyRequest| {
-            watchers.is_empty() || !watchers.is_subset(&list_live_watchers(&view))
+            watchers.is_empty() || !watchers.is_subset(view.get_live_watchers())
         };
         if collector.are_watchers_late() || request.is_some_and(needs_operators) {
             collector.request_statements(view.committee.get_operators());
@@ -98,7 +98,7 @@ impl Replica {
             Some(request) if !has_quorum || request.watchers.is_empty() => Some(request.clone()),
             None if !has_quorum && !self.peers.is_operator() => None,
             _ => {
-                let mut watchers = list_live_watchers(&view);
+                let mut watchers = view.get_live_watchers().clone();
                 watchers.extend(request.into_iter().flat_map(|request| &request.watchers));
                 Some(CustodyRequest { watchers })
             }

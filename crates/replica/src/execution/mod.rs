@@ -320,7 +320,7 @@ impl Executor {
 }
 
 /// At the first `offset` of each group of segments, loads the accounts of that group.
-fn load_accounts(overlay: &mut Overlay, segments: &[Arc<CheckedSegment>], offset: usize) {
+pub fn load_accounts(overlay: &mut Overlay, segments: &[Arc<CheckedSegment>], offset: usize) {
     if offset.is_multiple_of(SEGMENTS_PER_LOAD) {
         let group = segments[offset..].par_iter().take(SEGMENTS_PER_LOAD).with_min_len(2);
         let keys =

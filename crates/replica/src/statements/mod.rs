@@ -13,14 +13,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tovana_ledger::statement::SegmentEntries;
-use tovana_ledger::{Queries as _, list_transfer_keys, schedule};
+use tovana_ledger::{Queries as _, schedule};
 use tovana_protocol::Segment;
-use tovana_state::{Overlay, ReadStore as _};
+use tovana_state::Overlay;
 
 use self::adjustments::{record_resumption, record_takeover};
 pub use self::reader::{find_header, read_balance, read_page};
 use crate::chain::Chain;
-use crate::execution::{ChainState, LogState};
+use crate::execution::{ChainState, LogState, load_accounts};
 use crate::runtime;
 use crate::segment::CheckedSegment;
 use crate::{StoreError, run_blocking};
@@ -188,8 +188,8 @@ fn record_run(
     let mut run =
         Run { overlay: Overlay::new(tree), log, entries: Vec::new(), settled_count: None };
     let mut posted = Vec::new();
-    for checked in segments {
-        run.overlay.prefetch(&list_transfer_keys(checked.operations.iter().flatten()));
+    for (offset, checked) in segments.iter().enumerate() {
+        load_accounts(&mut run.overlay, segments, offset);
         let index = run.log.get_segment_count();
         run.entries.push(chain.executor.record_segment(
             &mut run.overlay,

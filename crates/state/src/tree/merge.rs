@@ -84,15 +84,22 @@ impl Merge<'_> {
             }
             return change;
         }
-        self.apply_with(subtree, writes, depth, |[left, right], [left_writes, right_writes]| {
-            let mut merge_left = || self.apply_writes(left, left_writes, depth + 1);
-            let mut merge_right = || self.apply_writes(right, right_writes, depth + 1);
-            if writes.len() < MIN_PARALLEL_WRITES {
-                return merge_left() + merge_right();
-            }
-            let (left_change, right_change) = rayon::join(merge_left, merge_right);
-            left_change + right_change
-        })
+        let merge_children =
+            |[left, right]: &mut [Subtree; 2], [left_writes, right_writes]: [&[Write]; 2]| {
+                let mut merge_left = || self.apply_writes(left, left_writes, depth + 1);
+                let mut merge_right = || self.apply_writes(right, right_writes, depth + 1);
+                if writes.len() < MIN_PARALLEL_WRITES {
+                    return merge_left() + merge_right();
+                }
+                let (left_change, right_change) = rayon::join(merge_left, merge_right);
+                left_change + right_change
+            };
+        let change = self.apply_with(subtree, writes, depth, merge_children);
+        // A child that earlier writes left unhashed is hashed later, in parallel.
+        if matches!(&subtree.content, Content::Branch(it) if it.iter().all(Subtree::is_hashed)) {
+            subtree.compute_digest(depth);
+        }
+        change
     }
 
     pub fn apply_serially(&self, subtree: &mut Subtree, writes: &[Write], depth: usize) -> Counts {

@@ -111,6 +111,11 @@ impl Tree {
         hashing::compute_root(&self.root)
     }
 
+    /// Whether [`Self::compute_root`] has nothing left to hash.
+    pub fn is_hashed(&self) -> bool {
+        self.root.is_hashed()
+    }
+
     pub fn prove(&self, key: &Key) -> Proof {
         self.compute_root();
         let (mut node, mut siblings) = (Node::new(self, Prefix::ROOT), Vec::new());
