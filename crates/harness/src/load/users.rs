@@ -194,7 +194,16 @@ impl Users {
             };
             let nonce = pending.nonce;
             match follow_withdrawal(&wallet, pending, record_progress).await? {
-                Outcome::Paid => Ok(()),
+                Outcome::Paid => {
+                    // A posted exit may be paid without its nonce, which later transfers wait for.
+                    if let (Some(load), None) = (load, record.acknowledgement) {
+                        let account = wallet.get_client().get_agreed_account(record.sender).await;
+                        if account.is_ok_and(|account| account.nonce <= nonce) {
+                            load.accounts.nonces.release(account_index, nonce);
+                        }
+                    }
+                    Ok(())
+                }
                 Outcome::Failed(failure) => Err(failure.into()),
                 // It has not used its nonce.
                 Outcome::Open(error) => {
