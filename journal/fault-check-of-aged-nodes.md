@@ -53,7 +53,7 @@ with a liar, which was still lying, or in the overload run. The cause was not ex
 |---|---|
 | `GET /v1/accounts/{address}/keys/{key}` can answer null for a key that another node has just confirmed. No repeat of a key was paid. | A lagging replica. `api.md` does not warn of it for this route. |
 | `tovana challenge --network devnet/network.toml` fails with "cannot read balances file". It needs `devnet/genesis/network.toml`, which has the genesis files beside it. | `disputes.md` shows only `--network network.toml`. |
-| A replica that reads a corrupt cold page logs the cause, and then panics with `execution panicked: RecvError(())` and a backtrace. The guard's duty can then name the panic, and not the file. | Seen 28 times. The replica recovered. |
+| A replica that reads a corrupt cold page logs the cause, and then panics with `execution panicked: RecvError(())` and a backtrace. The guard's duty can then name the panic, and not the file. | Seen 28 times. The replica recovered. It has since been fixed: execution and admission return the error. |
 | `tovana challenge` printed "block 1840: Forfeit" and then "block 1834: Reject", although a Reject follows the Forfeit. | Cosmetic |
 
 ## Alarms that were not faults of the system

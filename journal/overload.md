@@ -148,3 +148,30 @@ Longer runs of the finished code varied far more, on the same cores under a mach
 
 The two runs at 45,000 kept 70% and 79% of 8,151, and 5% and 15% of their transfers timed out although the mempools were small. They did not recur once I looked for their cause. The suspects are the queue of large requests,
 which is bounded in bytes and not in time, and a generator that was short of processors. The matter needs an idle machine.
+
+## Late refusals
+
+The first suspect was right. Refusals took a median of 0.3 to 1.6 s, and a client repeats a request at another node after 1.5 s. Each repeat made the queue of large requests longer, and so caused more repeats.
+The jobs of admission were always runnable, and took their share of the cores from execution although they admitted almost nothing.
+
+Three changes were measured together, with [those to the replica's reads](processor-time.md#a-second-profile):
+
+- While no new operation has room, a large request of several operations is refused before any is decoded or hashed.
+- While the node refuses operations, a large request waits 100 ms for a job at most. Without a congestion it waits as before, so a burst is admitted whole.
+- Every operation that had waited 1 s was executed again four times a second, to see whether it still succeeds. In a collapse of 40 operators, reads of the tree were the largest cost in user space.
+  The pause after such a pass is now 16 times its duration.
+
+Four operators and a watcher had 2 cores of an EPYC of family 25, and three generators had 6 others. Each cell is one run of 24 s, and the builds alternated.
+After the first round of the old build, the host took up to a fifth of the machine's time, which halved the capacity. So the two higher rates were 8 and 13 times the capacity in that round, and at least 15 times in the others.
+
+| Offered a second | Build | Executed a second | Timeouts | p99 of refusals, s |
+|---|---|---|---|---|
+| 10,000 | Before | 5,414; 1,915; 1,672 | 2; 152,780; 150,407 | 0.5; 4.6; 9.9 |
+| 10,000 | After | 2,099; 2,570; 3,033 | 3,351; 1,127; 567 | 2.3; 0.6; 0.5 |
+| 45,000 | Before | 4,454; 1,505; 1,813 | 186,248; 420,705; 505,972 | 7.3; 7.3; 7.7 |
+| 45,000 | After | 2,378; 2,967; 2,612 | 40,503; 1,045; 30,919 | 2.0; 0.6; 1.4 |
+| 72,000 | Before | 3,277; 1,705; 1,962 | 508,837; 593,827; 594,564 | 9.2; 6.3; 5.9 |
+| 72,000 | After | 2,240; 2,974; 2,749 | 120,390; 9,211; 26,328 | 2.1; 1.0; 1.0 |
+
+At three to five times the capacity, under 2% of the transfers timed out, against 63%. At the higher rates the nodes kept 86% or more of what they executed at 10,000, and up to 7% timed out.
+The capacity itself was not measured under that interference, so these runs do not show the goal of 80%.

@@ -74,6 +74,40 @@ So this is no alternating comparison, and the choice of the library was not time
 
 The goals of 12 cores and 120 ms are still missed. The worst period is now the second, which was not profiled.
 
+## A second profile
+
+This one has call stacks, and covers seconds 5 to 45 of `remittance` on a saturated EPYC with AVX-512, at 16 blocks a second. The replicas took 14.4 cores, and the operators' guards 3.9.
+
+| Work | Cores |
+|---|---|
+| Votes, their sockets and their encryption | 2.9 |
+| Writing, hashing and freeing the tree | 2.7 |
+| HTTP, admission and the guard's queries | 2.0 |
+| Verifying transfers | 1.5 |
+| The second execution, for statements | 0.8 |
+| In the guards: verifying transfers; channel setups; presigning | 0.8; 0.6; 0.5 |
+
+No cost is large. Forty replicas share one cache of 32 MiB, so most of them are cache misses, which took 444 ns each with small pages and 236 with huge ones.
+
+The second period is the worst because the first withdrawal causes the first checkpoint of the load. All guards then download and verify 20 s of transfers at once, while they still presign deposits.
+On the EPYC without AVX-512 they went from 5.3 to 8.1 cores. Each guard uses one core for that, so it delays no receipt on a machine of its own.
+
+Runs on a busy machine differ by more than these changes do. So each variant ran on every fifth operator of one devnet, and the table has the median of its eight replicas, from one run of 55 s.
+
+| Variant | A replica's millicores | Its peak, MiB | Kept |
+|---|---|---|---|
+| Before | 364 (357 to 385) | 474 | |
+| A view caches its live watchers and whether receipts are allowed, statements load their accounts in sorted groups, and a block's root is hashed in the job that writes it | 346 (337 to 356) | 476 | Yes |
+| That, with huge pages while the state is loaded | 335 (328 to 371) | 488 | No |
+| That, with huge pages throughout | 330 (325 to 383) | 545 | No |
+| That, with batches of at most 32 signatures | 344 (337 to 365) | 457 | No |
+
+Three more such runs on the other EPYC gave 3% less to 1% more for the first use of huge pages, at 30 to 40 MiB, and 2 to 6% less for the second, at 95 to 180 MiB. An operator has 70 MiB to spare.
+A guard with the replica's purge delay took as much CPU time as before, and 55 MiB more.
+
+The goal of 12 cores is still far off: the EPYC without AVX-512 gave the older code 26 cores and a p99 of 2.5 s. In the later runs the host took 3 to 8 cores, and 3,000 transfers a second then exceeded the capacity of both builds.
+So those runs compare neither the builds, nor block intervals of 45 and 60 ms.
+
 ## What did not help
 
 - **Another SHA-256 library for the channels' scripts**, which are a quarter of a new guard's time. A leaf took 156 ns against 154, a node 130 against 167, and a lock 331 against 387.

@@ -75,3 +75,5 @@ Release builds from before and after ran alternately behind a delay proxy, with 
 
 Four operators and a watcher on 4 cores took 3,000 transfers a second, and each operator 750 reads, which is its share of ten for each payment among 40. Half were `/v1/status`, and half proofs of absent accounts. Runs of 8 s alternated.
 The p99 was 57, 63 and 62 ms without the reads, and 66, 70 and 69 with them. That is 12% on one machine, against a limit of 10%. The same 7 ms would be 2% across regions, which was not run. A read cost a replica about 110 µs.
+
+With 4 cores of an EPYC without AVX-512, two pairs of runs gave 63 and 73 ms without the reads, and 78 and 82 with them. The goal is still missed.

@@ -92,6 +92,26 @@ async fn a_full_pool_behind_nonce_gaps_refuses_only_its_own_excess() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_full_pool_refuses_a_batch_without_decoding_its_operations() {
+    let mut cluster = Cluster::configure(Default::default(), 4).await;
+    cluster.tuning.max_pending_operations = 1;
+    cluster.start_all().await;
+    // With no quorum, the transfer stays in the mempool.
+    cluster.stop_node(2).await;
+    cluster.stop_node(3).await;
+    let url = format!("{}{}", cluster.peers.borrow()[0].url, route::SUBMIT_BATCH_PATH);
+    let is_batch_overloaded = async || {
+        let malformed = tovana_protocol::encode(&vec![vec![0xff_u8; 1_000]; 2]);
+        let response = reqwest::Client::new().post(&url).body(malformed).send().await.unwrap();
+        let frames = response.error_for_status().unwrap().bytes().await.unwrap();
+        String::from_utf8_lossy(&frames).contains("the mempool is full")
+    };
+    assert!(!is_batch_overloaded().await);
+    cluster.get_replica(0).submit(cluster.sign_transfer(0, 1)).await.unwrap();
+    assert!(is_batch_overloaded().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn history_pages_and_the_payment_stream_list_each_transfer_once() {
     let cluster = Cluster::start().await;
     let (sender, recipient) = (Actor::User(0).get_address(), Actor::User(1).get_address());
