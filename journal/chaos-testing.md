@@ -42,3 +42,8 @@ right after its last fault. The scenario then read from a node that did not list
 up or downloading the log behind its snapshot, and took the documented `unavailable` for an error. The full scenario
 had hidden this, because it waits for its dispute. Every honest node must now catch up within 120 s of the last fault, and the
 audit waits as long for each node's history.
+
+## The schedule bounds the p99
+
+A p99 under 3 s was a goal for the full size, and CPU time alone cannot reach it. The load lasts 180 s, so 1% of it is 1.8 s. Each round kills every operator for 0.4 to 6 s, and four other faults of that length each stop over a third of the operators about half of the time.
+With two rounds inside the load, those outages delay more than 1% of the transfers by 3 s on nine seeds in ten, even if every node recovers at once. That is computed from the schedule, and not measured.
