@@ -73,3 +73,17 @@ So it passed only if no peer held an open vote of that operator, which then resu
 | Restart the cheater first | Done first. A review refused it, because it removes a fault. |
 | Let the operator adopt the votes that peers show it | It would then vote although it has proof of a lost journal, which may have held other votes. |
 | **Seven operators** | Both faults stay, and the other five are exactly a quorum. |
+
+## A watcher that replayed too slowly
+
+`exits_beyond_the_capital…_in_era_1` failed now and then under load, and was put down to starvation without proof. It restarts the
+watcher, and mines a block every 10 ms as soon as a deposit is broadcast. The last exit is paid after about 2,515 blocks, of a limit of 2,880.
+
+My wrong guess was a race that cost a second `inclusion_timeout`, because one old failure was 488 blocks above the usual delay.
+A failing run's chain refuted it. The lease renewals, which follow the tip, were all on time. Only the posts that follow settlement were late: the
+first Claim by 660 blocks, and the Payout after the first Repay by none.
+
+In another loaded run, I sampled the restarted watcher's height and its threads' `schedstat`. It replayed from height 0, at 50 to 250 heights a
+second, against 100 from the miner. Each thread of its settlement pool had 0.2 s of CPU time, and had waited 40 s in the run queue. So the work was
+small, and the cost was in the scheduler. Each height passed between threads several times, and idle `rayon` workers spin in `sched_yield`, where
+a new job cannot wake them. That is a fault of the product, which any replay on a busy machine has. A backlog now settles on one thread.
