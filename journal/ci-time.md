@@ -88,7 +88,7 @@ I then measured how much CPU a test of a deadline needs, on a shared machine who
 Each test ran once, and some of those that passed ran during that peak too. Six cores were thus far more than these tests need. The two failed
 overlaps had started 16 or more devnets, from stages that did not know of each other.
 
-## The present schedule
+## One run for all devnets
 
 | Change | Its own gain, estimated from the times above |
 |---|---|
@@ -105,6 +105,35 @@ These were considered and not built.
 - **A clock that waits for the nodes in every test.** It would change the timing of about 150 tests, and there was CPU time to run each only once.
 - **Less optimization for the releases.** It would save at most 90 s, and slow the old nodes down under a free-running clock.
 - **Shorter timeouts in the two wallet tests that wait for minutes.** They would then fail under load. Each now reserves one core in place of three.
+
+## The chains of stages
+
+With the web wallet and a third era, a run took 1,377 s. Its longest chain was `releases`, `e2e` and `web`, one after another. I changed the
+first five rows below, and ran CI once from a clean clone, on a Zen 5 machine of which other work took up to half. It passed in 1,517 s, with
+24,700 s of CPU time, which is 770 s of 32 cores. The other rows follow from that run. No change was timed alone on an idle machine.
+
+| Change | Evidence |
+|---|---|
+| Procedural macros and build scripts are not optimized. An opt-level under `package."*"` overrides Cargo's default for them, so the profile now names the workspace's crates instead. | `syn` alone took 73 s of CPU time in two versions, at the start of the critical path. All crates that run at build time now take about 90 s together. The workspace, the releases and the lints each compile them. |
+| The lints compile C libraries without optimization. | `lint` took 1,490 s of CPU time. It took 1,900 on a Xeon before. |
+| Only the 15 `e2e` tests of released SDKs wait for the releases, and `web` waits for no `e2e` test. | `e2e` ended at 565 s, before the releases did. |
+| Simulations run under `SCHED_IDLE`. | By the scheduler's weights, their 190 threads at nice 11 and 19 left a compiler at nice 12 a tenth to a third of a core. |
+| Four process tests that ran nowhere now run, and CI runs every ignored test that is no benchmark. | They cost 315 s of devnet time. |
+| The releases build in parallel at nice 5, from copies of one target directory that holds the third-party crates. | One after another at nice 10, they ended at 707 s. Six tests of deadlines held their slots meanwhile, for 970 s in all. |
+| `wasm` runs at nice 0. | At nice 15 it ended at 739 s, and `web` then took 619 s. |
+| Seven tests of deadlines and eight other devnets run at once. | Without those waits, the 66 tests of deadlines took 5,200 s together, and the other 207 took 5,400 s. Eleven devnets used about 14 cores. |
+| The alert tests start before the short tests of deadlines. | Four of them take 170 s each, and they ended last. |
+
+That gives an estimate of 260 s for the build and 750 s for the tests, or 17 minutes. The goal of 15 would need about 20 devnets at once,
+which failed [before](#full-overlap-failed).
+
+These were considered and not built.
+
+- **Two workers for `web`.** Which files share a devnet would then depend on timing.
+- **Faster hashing of channels.** It is 17% of the samples of six tests, and more than half of that is the SHA instructions. Context switches are 12%, and the rest is flat.
+- **The releases on the workspace's compiled dependencies.** Their features differ, so Cargo would reuse few.
+
+`SCHED_IDLE` has a cost on a shared machine. Other sessions' builds took the idle cores, and the guard's simulation ended 160 s after every other stage.
 
 ## What did not help
 
@@ -125,4 +154,3 @@ Context switches are about 15% of an idle devnet's samples, which bounds that ga
 - **Lockstep for speed.** `Devnet::mine_in_lockstep` replaced five private loops, and keeps their polling interval. A node reacts to a block after it has
   processed it, so faster polling would take time from those reactions. No test with a free-running clock was converted.
 - **A range of ports for each nextest slot.** The binaries of earlier releases would ignore it.
-- **`SCHED_IDLE` for the simulations** was not tried. At nice 19, one with 24 s of CPU time already took 428 s on the loaded machine.

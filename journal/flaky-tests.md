@@ -87,3 +87,10 @@ In another loaded run, I sampled the restarted watcher's height and its threads'
 second, against 100 from the miner. Each thread of its settlement pool had 0.2 s of CPU time, and had waited 40 s in the run queue. So the work was
 small, and the cost was in the scheduler. Each height passed between threads several times, and idle `rayon` workers spin in `sched_yield`, where
 a new job cannot wake them. That is a fault of the product, which any replay on a busy machine has. A backlog now settles on one thread.
+
+I then ran the test three times on a build without that change and on a later one, side by side, at load averages of 490, 910 and 1,100.
+The old build paid after 2,634 and 2,543 blocks, and failed the third run by thousands. The new one paid after 2,563, 2,566 and 2,656.
+The builds differ in other changes too.
+
+In a run in which eight devnets and six simulations had 1.4 cores together, five scenarios and a test of damaged files missed their deadlines or timeouts.
+All six passed in that run of CI, with about 1.3 cores for each devnet.
