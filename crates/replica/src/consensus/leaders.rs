@@ -73,6 +73,10 @@ fn get_term(view: View) -> u64 {
     view.term_index(TERM_LENGTH)
 }
 
+fn get_age(block: &Block) -> Duration {
+    Duration::from_millis(get_unix_time_ms().saturating_sub(block.header.timestamp_ms))
+}
+
 /// Lists the owner of each term of a turn. `seed` shuffles them, so that neighbouring keys do not
 /// fail in a row. Earlier releases have the same order.
 fn list_owners(first_round: Round, scheme: &Scheme, seed: &[u8]) -> Vec<usize> {
@@ -159,8 +163,12 @@ impl Leaders {
             Activity::Nullification(_) => None,
             Activity::Notarization(notarization) => {
                 let block = blocks.get_block(BlockId::new(view, notarization.proposal.payload));
-                let has_operations = block.is_some_and(|block| block.count_operations() > 0);
+                let has_operations = block.as_ref().is_some_and(|it| it.count_operations() > 0);
+                let is_own = self.scheme.me().is_some_and(|it| it.index() == self.get_leader(view));
                 let mut pacemaker = self.pacemaker.lock();
+                if let Some(block) = block.filter(|_| is_own) {
+                    pacemaker.set_quorum_round_trip(get_age(&block));
+                }
                 return pacemaker.record_notarization(
                     view.get(),
                     get_term(view),
@@ -180,8 +188,7 @@ impl Leaders {
         }
         let mut pacemaker = self.pacemaker.lock();
         if let (Activity::Certification(_), Some(block)) = (activity, &block) {
-            let age_ms = get_unix_time_ms().saturating_sub(block.header.timestamp_ms);
-            pacemaker.set_certification_age(Duration::from_millis(age_ms));
+            pacemaker.set_certification_age(get_age(block));
         }
         let next_view = payload.map_or(view.next_term_start(TERM_LENGTH), |_| view.next());
         match payload {

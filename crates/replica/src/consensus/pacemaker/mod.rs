@@ -152,6 +152,9 @@ pub struct Pacemaker {
     finality: Finality,
     /// The time from the timestamp of the last certified block until this node certified it.
     certification_age: Duration,
+    /// The time from this node's last proposal until its notarization. Unlike the delay until
+    /// finality, it shows a quorum's distance wherever this node is.
+    quorum_round_trip: Duration,
     /// The oldest final view that this node is known to lack in its log, and since when.
     awaited_commit: (u64, Instant),
     last_own_lag: Option<Instant>,
@@ -184,6 +187,7 @@ impl Pacemaker {
             backoff: Backoff::new(now),
             finality: Finality::default(),
             certification_age: Duration::ZERO,
+            quorum_round_trip: Duration::ZERO,
             awaited_commit: (0, now),
             last_own_lag: None,
             disk_slowdown: 1,
@@ -199,9 +203,15 @@ impl Pacemaker {
 
     /// Returns the least time between two blocks. Each block costs every operator a round of
     /// messages and syncs, so a short interval lowers the latency only while the voters are fast.
+    /// It also shortens the terms, and a handoff between distant leaders delays receipts.
     pub fn get_block_interval(&self) -> Duration {
         let delay = self.finality.get_delay();
-        delay.min(ADAPTIVE_BLOCK_INTERVAL).max(delay / MAX_BLOCKS_PER_FINALITY_DELAY)
+        let interval = delay.max(self.quorum_round_trip).min(ADAPTIVE_BLOCK_INTERVAL);
+        interval.max(delay / MAX_BLOCKS_PER_FINALITY_DELAY)
+    }
+
+    pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
+        self.quorum_round_trip = round_trip;
     }
 
     /// Returns the least time between a term's first block and its uncertified parent. The engine

@@ -239,6 +239,16 @@ fn a_silent_leader_is_skipped_sooner_after_a_failed_term() {
 }
 
 #[test]
+fn a_distant_quorum_lengthens_the_block_interval_although_finality_follows_at_once() {
+    let mut fixture = Fixture::new();
+    (1..4).for_each(|term| fixture.finalize_block(term, Duration::from_millis(10)));
+    for (round_trip_ms, expected_ms) in [(2, 10), (40, 40), (200, 60)] {
+        fixture.pacemaker.set_quorum_round_trip(Duration::from_millis(round_trip_ms));
+        assert_eq!(fixture.pacemaker.get_block_interval().as_millis(), expected_ms);
+    }
+}
+
+#[test]
 fn a_first_block_halves_the_wait_for_the_certification_of_its_parent() {
     let mut fixture = Fixture::new();
     (1..4).for_each(|term| fixture.finalize_block(term, TIMEOUT));
