@@ -33,6 +33,10 @@ impl Coding {
         Some(Self(Config { minimum_shards, extra_shards }))
     }
 
+    pub fn count_required_shards(self) -> usize {
+        self.0.minimum_shards.get().into()
+    }
+
     pub fn split_block(self, block: &[u8]) -> Option<(Commitment, Vec<Vec<u8>>)> {
         let (commitment, shards) = Codec::encode(&self.0, block, &Sequential).ok()?;
         Some((commitment.0, shards.iter().map(|shard| shard.encode().into()).collect()))
@@ -70,6 +74,6 @@ impl ShardSets {
         if !shards.contains(&shard) {
             shards.push(shard);
         }
-        slot.take_if(|shards| shards.len() >= coding.0.minimum_shards.get().into())
+        slot.take_if(|shards| shards.len() >= coding.count_required_shards())
     }
 }

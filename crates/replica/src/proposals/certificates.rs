@@ -52,7 +52,7 @@ pub(super) async fn follow_certificates(
     }
 }
 
-fn is_cosigning(view: &View, address: &Address) -> bool {
+pub(super) fn is_cosigning(view: &View, address: &Address) -> bool {
     let roster = view.state.get_roster(view.state.get_imported_height());
     roster.is_some_and(|roster| roster.has_watcher(address))
 }

@@ -3,26 +3,35 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tovana_protocol::{
-    Address, CertifiedHeader, Committee, Digest, FormatVersion, Header, Segment, decode,
+    Address, CertifiedHeader, Committee, Digest, FormatVersion, Header, NetworkId, decode,
 };
 use tovana_storage::{FileAccess, write_file_atomically};
 use tovana_transport::decode_prefix;
 
 use super::{MAX_FRAME_BYTES, Preface, Proposal, build_coding};
-use crate::store::HeaderRecord;
+use crate::segment::{CheckedSegment, HashedSegment};
+use crate::store::{Commit, HeaderRecord};
 
 /// With [`MAX_FRAME_BYTES`] in all, for each operator. A faulty one displaces only its own.
 const MAX_SHARDS_PER_OPERATOR: usize = 1_024;
+/// More than the blocks between a proposal and its certificate. The oldest is dropped.
+pub(super) const MAX_CHECKED_PROPOSALS: usize = 6;
+
+/// It stays locked while the proposal is checked, so that a commit waits for that result.
+type CheckedSlot = Arc<Mutex<Option<RebuiltProposal>>>;
 
 pub struct ProposalPool {
     path: PathBuf,
     /// Oldest first.
     entries: Mutex<HashMap<Address, VecDeque<Entry>>>,
+    /// The proposals that were checked ahead of their certificates, oldest first.
+    checked: Mutex<VecDeque<(Digest, CheckedSlot)>>,
     /// Admits one certificate at a time, because each makes the node decode its blocks.
     pub commit_lock: tokio::sync::Mutex<()>,
     /// Queues the certificates of clients, so that invalid ones never hold `commit_lock`.
@@ -37,16 +46,32 @@ struct Entry {
     shard: Bytes,
 }
 
+struct RebuiltProposal {
+    proposal: Proposal<Arc<HashedSegment>>,
+    /// Set if the signatures were verified ahead of the commit.
+    checked_segments: Option<Vec<Arc<CheckedSegment>>>,
+}
+
+impl RebuiltProposal {
+    fn check_segments(&mut self, network_id: &NetworkId) -> &[Arc<CheckedSegment>] {
+        let check =
+            || CheckedSegment::check_all(network_id, &self.proposal.segments, |_| Vec::new());
+        self.checked_segments.get_or_insert_with(check)
+    }
+}
+
 impl ProposalPool {
     pub fn open(path: PathBuf) -> Self {
-        let (entries, commit_lock, verification_lock) = Default::default();
-        let pool = Self { path, entries, commit_lock, verification_lock };
+        let (entries, checked, commit_lock, verification_lock) = Default::default();
+        let pool = Self { path, entries, checked, commit_lock, verification_lock };
         let decode_file = |bytes: Vec<u8>| {
             decode::<(FormatVersion, Vec<(Address, Vec<u8>)>)>(&bytes).map_err(io::Error::other)
         };
         match std::fs::read(&pool.path).and_then(decode_file) {
             Ok((_, frames)) => {
-                frames.into_iter().for_each(|(sender, frame)| pool.insert(sender, frame.into()))
+                for (sender, frame) in frames {
+                    pool.insert(sender, frame.into());
+                }
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(%error, "ignoring the unreadable file of proposals"),
@@ -54,10 +79,10 @@ impl ProposalPool {
         pool
     }
 
-    /// Ignores a frame that is malformed.
-    pub fn insert(&self, sender: Address, frame: Bytes) {
+    /// Returns the frame's preface, or `None` if the frame is malformed.
+    pub(super) fn insert(&self, sender: Address, frame: Bytes) -> Option<Preface> {
         let mut remainder = frame.as_ref();
-        let Ok(preface) = Preface::deserialize(&mut remainder) else { return };
+        let preface = Preface::deserialize(&mut remainder).ok()?;
         let (shard, mut entries) = (frame.slice_ref(remainder), self.entries.lock());
         let queue = entries.entry(sender).or_default();
         queue.push_back(Entry { preface, frame, shard });
@@ -66,6 +91,32 @@ impl ProposalPool {
         {
             queue.pop_front();
         }
+        Some(preface)
+    }
+
+    /// Counts the operators that have streamed a shard of the block `digest`.
+    pub fn count_shards(&self, digest: Digest) -> usize {
+        let has_shard = |queue: &&VecDeque<Entry>| {
+            queue.iter().rev().any(|entry| entry.preface.header_digest == digest)
+        };
+        self.entries.lock().values().filter(has_shard).count()
+    }
+
+    /// Rebuilds the block `digest` and verifies its signatures, so that its commit need not. Blocks
+    /// the thread.
+    pub fn prepare_commit(&self, digest: Digest, network_id: &NetworkId, committee: &Committee) {
+        let (slot, mut checked) = (CheckedSlot::default(), self.checked.lock());
+        if checked.iter().any(|(known, _)| *known == digest) {
+            return;
+        }
+        if checked.len() == MAX_CHECKED_PROPOSALS {
+            checked.pop_front();
+        }
+        checked.push_back((digest, Arc::clone(&slot)));
+        let mut rebuilt = slot.lock();
+        drop(checked);
+        *rebuilt = self.rebuild_proposal(digest, committee);
+        rebuilt.as_mut().map(|rebuilt| rebuilt.check_segments(network_id));
     }
 
     /// Keeps the shards of `operators` that may follow `head`. Returns the blocks with new segments.
@@ -92,28 +143,36 @@ impl ProposalPool {
         })
     }
 
-    /// Returns the segments after the first `segment_count`, up to the block of `certified`. The
-    /// caller must verify them.
+    /// Returns the segments after the first `segment_count`, up to the block of `certified`. Their
+    /// signatures are verified, and the caller must check them against the header. Blocks the thread.
     pub fn assemble_commit(
         &self,
         certified: CertifiedHeader,
+        network_id: &NetworkId,
         committee: &Committee,
         segment_count: u64,
-    ) -> Option<(HeaderRecord, Vec<Segment>)> {
-        let mut ancestry =
-            vec![self.rebuild_proposal(certified.header.compute_digest(), committee)?];
-        while let Proposal { header, parent_state, .. } = ancestry.last()?
+    ) -> Option<Commit> {
+        let get_proposal =
+            |digest| self.take_checked(digest).or_else(|| self.rebuild_proposal(digest, committee));
+        let mut ancestry = vec![get_proposal(certified.header.compute_digest())?];
+        while let Proposal { header, parent_state, .. } = &ancestry.last()?.proposal
             && parent_state.segment_count > segment_count
         {
-            ancestry.push(self.rebuild_proposal(header.parent, committee)?);
+            ancestry.push(get_proposal(header.parent)?);
         }
-        let parent_state = ancestry[0].parent_state.clone();
-        let segments = ancestry.into_iter().rev().flat_map(|proposal| proposal.segments).collect();
-        Some((HeaderRecord { certified, parent_state }, segments))
+        let parent_state = ancestry[0].proposal.parent_state.clone();
+        let segments = ancestry.iter_mut().rev().flat_map(|it| it.check_segments(network_id));
+        let segments = segments.cloned().collect();
+        Some(Commit { record: HeaderRecord { certified, parent_state }, segments })
+    }
+
+    fn take_checked(&self, digest: Digest) -> Option<RebuiltProposal> {
+        let slot = Arc::clone(&self.checked.lock().iter().find(|(known, _)| *known == digest)?.1);
+        slot.lock().take()
     }
 
     /// Faulty operators are too few to complete a commitment of their own.
-    fn rebuild_proposal(&self, digest: Digest, committee: &Committee) -> Option<Proposal> {
+    fn rebuild_proposal(&self, digest: Digest, committee: &Committee) -> Option<RebuiltProposal> {
         let (mut groups, entries) = (BTreeMap::<_, Vec<_>>::new(), self.entries.lock());
         for (index, operator) in (0..).zip(committee.get_operators()) {
             let mut queue = entries.get(operator).into_iter().flatten();
@@ -134,8 +193,10 @@ impl ProposalPool {
         })?;
         let mut remainder = encoded.as_slice();
         let (header, parent_state) = <(Header, _)>::deserialize(&mut remainder).ok()?;
-        let segments = decode_prefix(remainder).ok()?;
-        (header.compute_digest() == digest).then_some(Proposal { header, parent_state, segments })
+        let segments = HashedSegment::hash_all(decode_prefix(remainder).ok()?).ok()?;
+        let proposal = Proposal { header, parent_state, segments };
+        (proposal.header.compute_digest() == digest)
+            .then_some(RebuiltProposal { proposal, checked_segments: None })
     }
 }
 
@@ -143,7 +204,7 @@ impl ProposalPool {
 mod tests {
     use rand::{RngExt, SeedableRng};
     use tovana_ledger::testkit::TestNetwork;
-    use tovana_protocol::{Era, FinalityCertificate, SideHeight, StateCommitment};
+    use tovana_protocol::{Era, FinalityCertificate, Segment, SideHeight, StateCommitment};
 
     use super::*;
 
@@ -158,7 +219,7 @@ mod tests {
                 log_root: Digest::ZERO,
                 segment_count: 0,
             },
-            segments: vec![Segment::Operations(vec![vec![byte; 50_000]])],
+            segments: vec![Segment::Operations(vec![vec![byte; 200]; 250])],
         });
         let certificate = FinalityCertificate { epoch: 0, view: 1, parent_view: 0, votes: vec![] };
         let certified = CertifiedHeader { header, certificate };
@@ -167,9 +228,13 @@ mod tests {
             let pool = ProposalPool::open(PathBuf::new());
             let committee: Committee =
                 (0..operator_count).map(|byte| Address([byte; 32])).collect();
-            let operators = committee.get_operators();
+            let (operators, network_id) = (committee.get_operators(), NetworkId([0; 32]));
+            let assemble_segments = || {
+                let commit = pool.assemble_commit(certified.clone(), &network_id, &committee, 0)?;
+                Some(Vec::from_iter(commit.segments.iter().map(|it| it.hashed.segment.clone())))
+            };
             for (index, sender) in operators.iter().enumerate().take(2 * fault_count + 1) {
-                assert_eq!(pool.assemble_commit(certified.clone(), &committee, 0), None);
+                assert_eq!(assemble_segments(), None);
                 let proposal = if index < fault_count { &forged } else { &honest };
                 let frame = proposal.encode_frame(&committee, index).unwrap();
                 for _ in 0..if index < fault_count / 4 { 2_000 } else { 0 } {
@@ -180,14 +245,19 @@ mod tests {
                     }
                     pool.insert(*sender, mutated.into());
                 }
-                pool.insert(*sender, frame.into());
+                let digest = pool.insert(*sender, frame.into()).unwrap().header_digest;
+                // With faulty operators, this runs too early, and must not affect the commit.
+                pool.prepare_commit(digest, &network_id, &committee);
             }
             pool.prune(&head, operators);
             assert!(
                 pool.entries.lock().values().all(|queue| queue.len() <= MAX_SHARDS_PER_OPERATOR)
             );
-            let (_, segments) = pool.assemble_commit(certified.clone(), &committee, 0).unwrap();
-            assert_eq!(segments, honest.segments);
+            if fault_count == 0 {
+                // Only the prepared block remains.
+                pool.prune(&head, &[]);
+            }
+            assert_eq!(assemble_segments().unwrap(), honest.segments);
         }
     }
 }

@@ -6,16 +6,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
-use tovana_protocol::Address;
+use tokio::sync::mpsc;
+use tovana_protocol::{Address, Digest};
 
-use super::certificates::{Newest, commit_certificates, follow_certificates};
-use super::{MAX_FRAME_BYTES, PROPOSALS_PATH};
+use super::certificates::{Newest, commit_certificates, follow_certificates, is_cosigning};
+use super::pool::MAX_CHECKED_PROPOSALS;
+use super::{MAX_FRAME_BYTES, PROPOSALS_PATH, Preface, build_coding};
 use crate::chain::Chain;
-use crate::consensus::Participation;
+use crate::consensus::{Coding, Participation};
 use crate::maintenance::pause_after_sync;
 use crate::runtime::{self, Instant};
 use crate::sync::{Peers, RECONNECT_DELAY, read_frames};
-use crate::{Peer, StoreError};
+use crate::{Peer, StoreError, run_blocking};
 
 /// Returns only if the disk fails.
 pub async fn collect_proposals(
@@ -24,19 +26,36 @@ pub async fn collect_proposals(
     participation: Arc<Participation>,
 ) -> StoreError {
     let newest = Newest::default();
+    let (complete_blocks, digests) = mpsc::channel(MAX_CHECKED_PROPOSALS);
     runtime::select! {
-        never = follow_committees(&chain, &peers, &newest) => never,
+        never = follow_committees(&chain, &peers, &newest, &complete_blocks) => never,
+        never = prepare_commits(&chain, digests) => never,
         error = commit_certificates(&chain, &participation, &newest) => error,
         error = save_uncommitted(&chain) => error,
     }
 }
 
-async fn follow_committees(chain: &Chain, peers: &Peers, newest: &Newest) -> ! {
+/// A block's shards arrive a round of votes before its certificate, and receipts wait for its commit.
+async fn prepare_commits(chain: &Arc<Chain>, mut digests: mpsc::Receiver<Digest>) -> ! {
+    loop {
+        let digest = digests.recv().await.expect("the caller keeps the sender");
+        let (chain, committee) = (Arc::clone(chain), chain.get_view().committee.clone());
+        run_blocking(move || chain.proposals.prepare_commit(digest, &chain.network_id, &committee))
+            .await;
+    }
+}
+
+async fn follow_committees(
+    chain: &Chain,
+    peers: &Peers,
+    newest: &Newest,
+    complete_blocks: &mpsc::Sender<Digest>,
+) -> ! {
     loop {
         let committee = chain.get_view().committee.clone();
         let feeds = committee.get_operators().iter().map(|&operator| {
             let certificates = follow_certificates(chain, peers, operator, newest);
-            join(follow_operator(chain, peers, operator), certificates)
+            join(follow_operator(chain, peers, operator, complete_blocks), certificates)
         });
         runtime::select! {
             _ = join_all(feeds), if !committee.get_operators().is_empty() => {}
@@ -45,10 +64,15 @@ async fn follow_committees(chain: &Chain, peers: &Peers, newest: &Newest) -> ! {
     }
 }
 
-async fn follow_operator(chain: &Chain, peers: &Peers, operator: Address) -> ! {
+async fn follow_operator(
+    chain: &Chain,
+    peers: &Peers,
+    operator: Address,
+    complete_blocks: &mpsc::Sender<Digest>,
+) -> ! {
     loop {
         if let Some(peer) = peers.find_peer(&operator)
-            && let Err(error) = read_feed(chain, peers, &peer).await
+            && let Err(error) = read_feed(chain, peers, &peer, complete_blocks).await
         {
             tracing::debug!(url = peer.url, %error, "cannot read an operator's proposals");
         }
@@ -56,14 +80,33 @@ async fn follow_operator(chain: &Chain, peers: &Peers, operator: Address) -> ! {
     }
 }
 
-async fn read_feed(chain: &Chain, peers: &Peers, peer: &Peer) -> std::io::Result<()> {
+async fn read_feed(
+    chain: &Chain,
+    peers: &Peers,
+    peer: &Peer,
+    complete_blocks: &mpsc::Sender<Digest>,
+) -> std::io::Result<()> {
     let response = peers.subscribe(peer, PROPOSALS_PATH).await.map_err(std::io::Error::other)?;
     let mut frames = Box::pin(read_frames(response, MAX_FRAME_BYTES));
     while let Some(frame) = frames.try_next().await? {
         // A slice would keep the whole read buffer.
-        chain.proposals.insert(peer.address, Bytes::copy_from_slice(&frame));
+        let preface = chain.proposals.insert(peer.address, Bytes::copy_from_slice(&frame));
+        if let Some(preface) = preface.filter(|it| should_prepare(chain, peers, it)) {
+            // Its commit checks a block for which the queue has no room.
+            complete_blocks.try_send(preface.header_digest).ok();
+        }
     }
     Ok(())
+}
+
+/// Whether the block has just got enough shards, and this node is about to commit it from them.
+fn should_prepare(chain: &Chain, peers: &Peers, preface: &Preface) -> bool {
+    let view = chain.get_view();
+    let required_count = build_coding(&view.committee).map_or(1, Coding::count_required_shards);
+    let distance = preface.height.0.saturating_sub(view.header.height.0);
+    (1..=MAX_CHECKED_PROPOSALS as u64).contains(&distance)
+        && chain.proposals.count_shards(preface.header_digest) == required_count
+        && is_cosigning(&view, &peers.get_own_address())
 }
 
 /// Saves the pool when a proposal has stayed uncommitted for a whole pause, as in an outage.

@@ -72,6 +72,16 @@ impl Cursor {
         CommitQuery { height: self.height, segment_count: self.log.get_segment_count() }
     }
 
+    /// Verifies `commit` as [`verify_response`] does, apart from its operations' signatures.
+    pub(super) fn verify_commit(
+        &mut self,
+        network_id: &NetworkId,
+        Commit { record, segments }: &Commit,
+    ) -> Result<(), SyncError> {
+        verify_certificates([&record.certified], network_id, &self.committee)?;
+        self.advance(record, &Vec::from_iter(segments.iter().map(|it| Arc::clone(&it.hashed))))
+    }
+
     fn advance(
         &mut self,
         record: &HeaderRecord,

@@ -89,12 +89,17 @@ pub async fn commit_verified_proposals(
     if height <= view.header.height {
         return Ok(true);
     }
-    let (committee, segment_count) = (view.committee.clone(), view.header.segment_count);
+    let (mut cursor, segment_count) = (view.get_cursor(), view.header.segment_count);
     chain.posted_certificates.send(certified.clone()).ok();
     chain.record_certified_log(epoch, certified_count);
-    let assemble = move || reader.proposals.assemble_commit(certified, &committee, segment_count);
-    let Some((record, segments)) = run_blocking(assemble).await else { return Ok(false) };
-    commit_encoded(chain, &view, EncodedCommit { record, segments }).await.map(|()| true)
+    let assemble = move || {
+        let Chain { proposals, network_id, .. } = &*reader;
+        let commit =
+            proposals.assemble_commit(certified, network_id, &cursor.committee, segment_count);
+        commit.map(|commit| cursor.verify_commit(network_id, &commit).map(|()| commit)).transpose()
+    };
+    let Some(commit) = run_blocking(assemble).await? else { return Ok(false) };
+    execute_and_commit(chain, &view, vec![commit]).await.map(|()| true)
 }
 
 /// Commits the block of `certified` after `view`. `ancestors` are the segments between the two.
@@ -113,15 +118,16 @@ pub async fn commit_segments(
     let parent = chain.executor.execute(state, &ancestors).await?.state;
     let parent_state = run_blocking(move || parent.compute_commitment()).await;
     let record = HeaderRecord { certified, parent_state };
-    commit_encoded(chain, view, EncodedCommit { record, segments }).await
+    let response = vec![EncodedCommit { record, segments }];
+    let (commits, _) = verify_response(chain.network_id, view.get_cursor(), response).await?;
+    execute_and_commit(chain, view, commits).await
 }
 
-async fn commit_encoded(
+async fn execute_and_commit(
     chain: &Arc<Chain>,
     view: &View,
-    commit: EncodedCommit,
+    commits: Vec<Commit>,
 ) -> Result<(), SyncError> {
-    let (commits, _) = verify_response(chain.network_id, view.get_cursor(), vec![commit]).await?;
     let head = execute_commits(chain, view.get_chain_state(), &commits).await?;
     chain.commit(view.header.height, None, commits, head).await?;
     Ok(())
