@@ -23,8 +23,8 @@ Votes go to every operator, and each assembles the certificates itself. It sends
 random peers at once. It sends a certificate to all only if no later finalization replaces it within 150 ms.
 The engine also gets the finalization of each block that arrives over HTTP.
 
-A leader waits `block_interval_ms` between blocks. If its recent blocks took long to execute, it waits
-6 times their average, up to 60 ms.
+A leader waits `block_interval_ms` between blocks, and up to 60 ms while a quorum is slow or distant. A term's first block
+may wait twice as long. [slow-voters.md](slow-voters.md) and [handoffs.md](handoffs.md) have the rules.
 
 | Limit of one block | Value |
 |---|---|
@@ -78,8 +78,8 @@ to nullify the term, and the next leader starts. No rule below affects safety.
 | An executable operation of its own clients is in no proposal after | 394 ms, and at least 225 ms into the term | 1.75, and 1 |
 | Such an operation waits, and no block with operations is certified for | 450 ms | 2 |
 | No proposal arrives for `idle_interval_ms + proposal_timeout_ms` | 800 ms | |
-| The leader's heartbeat, due every 250 ms, is missing for | 700 ms | |
-| The leader is suspended | at once | |
+| The leader's heartbeat, due every 250 ms, is missing for | 700 ms, or 400 while this term or the last one fails | |
+| The leader's connection has closed | at once | |
 
 T is half of `operation_timeout_ms`, or three times the median block interval if that is longer. The
 first rule is off while the median block holds 512 operations or more, because the leader may be at its
@@ -243,7 +243,7 @@ An operation counts once for each 256 bytes.
 
 | An operator is suspected | Until |
 |---|---|
-| Once its heartbeats have been missing for 700 ms | They arrive again, which is when it votes again |
+| Once its connection has closed, or its heartbeats have been missing for 700 ms | They arrive again, which is when it votes again |
 | Once it reports that it took over 450 ms to commit a final block | It has kept up for 5 s |
 | Once a term of its fails under load, or one of its blocks keeps the voters busy for 900 ms | 4 turns have passed. That doubles with each further failure, up to 32 turns. |
 
