@@ -39,6 +39,8 @@ The loads differ, and neither run repeated the growth in threads or past 1 GiB, 
 - **Cause:** it stored each proposal, and removed only those below its own head. Executing them keeps a state for each too.
 - **Fix:** while it holds 64 final blocks or 64 MiB that it has not committed, it takes no block above the last finalization.
   Blocks that are not final do not count, because every operator may need a long chain of them.
+- **A second path:** its own proposals fetched all their ancestors regardless. The test failed in two of nine runs on a busy machine, with 253 and 314 blocks.
+  I found that path by reading. Proposals and verdicts now wait for the same limit.
 - **Cost:** such an operator casts no notarize vote, and downloads the missed blocks afterwards.
 - **Test:** `lagging_operator_caches_a_bounded_number_of_blocks_and_votes_again`.
 

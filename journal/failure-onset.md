@@ -26,6 +26,30 @@ The simulation has 7 operators in three regions, and fails the current leader an
 
 The first two rules do not act on unreachable leaders, so the last column is the third rule's gain alone.
 
+## Forty processes
+
+Release builds ran alternately on [an idle machine](handoffs.md#forty-processes), and 13 operators were killed. Each cell has the worst region's p99 in ms, for three runs. The later build of the first two rows lacks the second rule.
+
+| Delay proxies | Period | `a92db785` | After |
+|---|---|---|---|
+| One, saturated | The 20 s after the kill | 1,344; 1,432; 1,035 | 624; 628; 665 |
+| | The next 10 s | 678; 661; 606 | 601; 608; 602 |
+| Six | The 20 s after the kill | 1,022; 697; 676 | 590; 583; 586 |
+| | The next 10 s | 626; 599; 601 | 572; 599; 615 |
+
+The last three runs had no pause above 250 ms, so their current leader probably survived. Two of the first three had one of 500 ms.
+
+## What still misses
+
+Each is one run of the later build.
+
+| Fault | Result |
+|---|---|
+| All 13 operators of the central region are killed | p99 is 795 ms in the first 20 s. That region's clients must then reach another one. The other regions have 626 and 691. |
+| 13 leaders turn slow by 700 ms, empty, invalid or censoring | p99 is 2,213 ms in the first 20 s. Each must fail once before it is excluded. The next turn was not measured. |
+| The 14 operators of one region are paused for 12 s | Receipts resumed about 6 s after their return, against a limit of 3 s. The generators had queued 36,000 transfers on a machine with 8 idle cores. The cause was not traced. |
+| One of 13 operators leaves, at 300 transfers a second on a busy machine | The longest pause was 773 ms. Another run, on a machine with no idle core, had a pause of 28 s that ended at the change, and was not traced. |
+
 ## What failed
 
 **The second rule first made two seeds of four slower**, 955 to 987 ms against 729 to 751. The simulated socket failed a write to a dead peer at once, and so dropped the blocks that the peer had already sent.

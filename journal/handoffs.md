@@ -37,6 +37,34 @@ The last row saves a sixth of the blocks, and no latency.
 
 A leader also held back its early vote for 64 turns after any failure of its own. In a trace of real processes, that added about 130 ms to such a handoff within C. It now does so only if the term before failed too, because only then can the early vote have been the cause.
 
+## The watcher
+
+A term's first block holds twice the usual operations, and the watcher began to decode and verify it only when the certificate came. It now does both once it has enough shards, a round of votes earlier.
+Execution still waits for the certificate. In the runs below, the time from the central region's finalization to the watcher's commit fell from 15–21 ms to 5–8 after a handoff from A to C, and from 10–12 ms to 5–6 within a term.
+
+## Forty processes
+
+Release builds ran alternately on an idle EPYC with 32 cores and no AVX-512, at 3,000 transfers a second, with debug logs of each block. They kept 22 to 24 cores busy. The later build has all of these changes, and those of [failure-onset.md](failure-onset.md).
+
+| The worst region in seconds 2 to 22, ms | `a92db785` | After |
+|---|---|---|
+| p50 | 328; 328; 330 | 320; 318; 321 |
+| p99 | 617; 630; 663 | 520; 496; 500 |
+
+**The limit of 420 ms is still missed.** A typical handoff from A to C now gives 470 ms, and the middle of a term in A 388, so each message adds 8 to 12 ms on this machine. A handoff within C gives 405 to 444 ms.
+The p99 of `a92db785` is far above its typical handoff of 482 ms, and I did not find out why. These runs do not show which change removed that excess.
+
+**The delay proxy was part of the earlier figures.** It had one thread, which took 0.9 core. With six proxies on one port, a block reached the far region after 111 ms in place of 126, and the median of `a92db785` fell from 373–403 ms to 328–330.
+
+| Watcher, one run each | The worst region's p99, ms |
+|---|---|
+| Central, in the three runs above | 496 to 520 |
+| In the far region | 531 |
+| Paused for 150 ms of every 200 | 628 |
+| Killed | 687 |
+
+The 6 s before that kill had a p99 of 846 ms. They include the receipts that were waiting for the watcher, and were not traced.
+
 ## Options that were not built
 
 | Option | Result |

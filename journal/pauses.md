@@ -37,4 +37,4 @@ A new HTTPS connection takes three round trips, and three limits were 1 s.
 | A watcher's turn with one operator | It cancelled the upload, so a large batch started again at each operator | An upload goes on after the turn, for up to 10 s |
 
 Requests for a missing block now back off to 1.3 s, because each answer is the whole block. `a_watcher_forwards_to_distant_operators_and_a_restarted_one_votes_again` delays reports by 1.3 s,
-and fails without the doubling. It also passes without the change to uploads, probably because the watcher still uses the former URLs, so no test covers that change.
+and fails without the doubling. `a_watcher_completes_uploads_that_outlast_their_turn` fails without the change to uploads.
