@@ -111,5 +111,6 @@ So those runs compare neither the builds, nor block intervals of 45 and 60 ms.
 ## What did not help
 
 - **Another SHA-256 library for the channels' scripts**, which are a quarter of a new guard's time. A leaf took 156 ns against 154, a node 130 against 167, and a lock 331 against 387.
+- **Thin LTO with one codegen unit** shrank the binary from 141 to 97 MB, and its clean build took 53 CPU minutes on a loaded machine. Its speed was not measured, so the profile is unchanged.
 - **A lower priority for the guard's verification of checkpoints** was not built, because whoever can load the replica could then slow the disputes.
 - **Taking the verdicts on signatures from the replica** would save a quarter of a guard's time. It was not built, because the guard must not depend on a process that any peer can reach.
