@@ -108,10 +108,27 @@ reorder a cancellation and a posted exit, and no wallet can prevent that.
 
 No schedule found `lost-lock-is-failure` while a simulated submission executed at once. It now executes in parts.
 
+## The scripts that reproduced the old faults
+
+Nine scripts of the old wallet's faults exit 0 on `a92db785`. Two more cause a takeover that drops a block which a payee has read, while the watcher is down. In era 2, the payment stream then yields each payment once,
+and the statement fails with `dropped_by_takeover` and names the cursor to resume from. In era 3 their takeover did not happen within 300 s, presumably because it needs the seal of the watcher that they stop. Their helper
+module was not kept, and was rewritten for these runs.
+
 ## What it cost
 
-The aim was half of the old 8,200 lines, and it was missed. The engine has 6,000 lines, and the wallet's code as a whole grew by
-about 600. Deleting the guesses saved less than was added: lookup and cancellation of every kind from any device, pipelining, keyed
-deposits, the three traits, and the import of three released formats.
+The aim was half of the old 8,200 lines, and it was missed. That figure counted selected files. These are all lines of the same directories, without test modules:
+
+| Part | `c4f46e39` | `a92db785` |
+|---|---|---|
+| The engine | 0 | 7,996 |
+| `client/src/wallet` | 4,813 | 2,002 |
+| `tovana wallet` | 5,445 | 3,739 |
+| The Python SDK | 1,862 | 1,869 |
+| `member send` | 598 | 539 |
+| Total | 12,718 | 16,145 |
+
+The front ends lost 4,569 lines, and the engine is larger than that. Files for features that `c4f46e39` lacked hold 2,741 lines: links, requests, pipelining, the services' hooks and the import of three released
+formats. Without them the total is 13,404, which is 5% more than before. It includes lookup and cancellation of every kind from any device, and keyed deposits. A search for repeated runs of five lines, and for public
+functions without a caller, found signatures of trait methods and one fee formula, but no second orchestration.
 
 A withdrawal pays 100 more, for its key. A keyed deposit pays one more base fee.
