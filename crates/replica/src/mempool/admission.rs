@@ -5,16 +5,18 @@ use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 
 use tovana_ledger::{Account, LedgerError, Queries};
-use tovana_protocol::{Address, Operation, OperationId, SignedAction};
+use tovana_protocol::{
+    Action, Address, Digest, Operation, OperationId, PaymentIdentity, PaymentKind, SignedAction,
+};
 use tovana_signatures::verify_actions;
-use tovana_state::Overlay;
+use tovana_state::{Overlay, catch_cold_error};
 
 use super::eviction::recheck_operation;
 use super::{Pending, Waiter};
 use crate::chain::Chain;
 use crate::runtime::Instant;
 use crate::segment::BatchPosition;
-use crate::{SubmitError, View};
+use crate::{StoreError, SubmitError, View};
 
 /// How far an operation's nonce may be ahead of its account's.
 const MAX_NONCE_GAP: u64 = 131_072;
@@ -231,6 +233,8 @@ pub fn check_operation(
         let max_gap = if account == Account::default() { 0 } else { MAX_NONCE_GAP };
         match nonce.cmp(&account_nonce) {
             Ordering::Greater if nonce - account_nonce <= max_gap => {
+                let verdict = catch_cold_error(|| check_key_is_unused(view, action));
+                verdict.map_err(StoreError::from)?.map_err(SubmitError::Rejected)?;
                 return Ok(Readiness::Ahead { account_nonce });
             }
             Ordering::Greater => {
@@ -240,6 +244,24 @@ pub fn check_operation(
         }
     }
     execute_on_copy(chain, view, operation).map(|()| Readiness::Executable)
+}
+
+/// Refuses the first transfer under a key that has a record, which no earlier nonce can make valid.
+/// Each such transfer would otherwise block its sender's later nonces until its own turn and recheck.
+fn check_key_is_unused(view: &View, signed: &SignedAction) -> Result<(), LedgerError> {
+    let Action::Pay(payment) = &signed.action else { return Ok(()) };
+    let (PaymentIdentity::Key { key, previous: Digest::ZERO }, PaymentKind::Transfer { .. }) =
+        (payment.identity, &payment.kind)
+    else {
+        return Ok(());
+    };
+    match view.state.get_payment_record(signed.sender, key) {
+        None => Ok(()),
+        Some(record) if record.chain_digest == payment.compute_chain_digest() => {
+            Err(LedgerError::DuplicatePayment { nonce: record.nonce })
+        }
+        Some(record) => Err(LedgerError::IdempotencyKeyReused { nonce: record.nonce }),
+    }
 }
 
 pub(super) fn execute_on_copy(

@@ -85,10 +85,18 @@ async fn cold_keys_stay_provable_and_a_corrupt_file_is_unavailable_until_it_is_r
     check_records(&cluster, 0).await;
     let nonce = cluster.get_replica(0).get_view().state.get_account(&SENDER.get_address()).nonce;
     let repeat = wait_for(cluster.get_replica(0).execute(sign_payment(&cluster, nonce, 7))).await;
-    assert!(matches!(
-        repeat,
-        Err(SubmitError::Rejected(LedgerError::DuplicatePayment { nonce: 7 }))
-    ));
+    // Behind a gap, it is refused without waiting for its nonce.
+    let later =
+        wait_for(cluster.get_replica(0).execute(sign_payment(&cluster, nonce + 2, 7))).await;
+    for result in [repeat, later] {
+        assert!(
+            matches!(
+                result,
+                Err(SubmitError::Rejected(LedgerError::DuplicatePayment { nonce: 7 }))
+            ),
+            "{result:?}"
+        );
+    }
 
     corrupt_runs(&cluster, WATCHER);
     let (client, sender) = (cluster.build_client([WATCHER]), SENDER.get_address());
