@@ -75,3 +75,15 @@ The network was a release build of 4 operators over HTTP, on a machine with 32 c
 | After a month of base blocks unused | 0.6 to 0.7 s | 0.4 to 0.5 s | 1.2 to 1.4 s | 0.5 s |
 
 The module has 765 kB with Brotli. The first screens need no module, so the user types a password while the wallet loads and connects. Only a link's screen waits for both.
+
+## Connecting in one round trip
+
+The base ledger now [sends its tip with each history](wallet-round-trips.md#across-three-regions), and the probe of the operators has no header that needs a preflight request. So one round trip
+follows the module, where there were two. Seven first loads on the same emulated link, on a shared machine with a load average of about 100, were connected after 4.93 to 5.10 s, with a median of 4.99 s. The module was
+ready after 4.63 to 4.75 s, as before. So the goal of 5 s is only just met. The download ends at 4.55 s, and only fewer bytes can gain more: 20 kB are 100 ms.
+
+| Attempt on the module's 775 kB | Gain | Why it was not kept |
+|---|---|---|
+| Parsing each JSON answer into a `Value` first | 8 kB | It adds a second path for 40 ms. |
+| `wasm-opt -Oz` without inlining and reordering | 8 kB | It adds a tool for 40 ms. |
+| Signing base transactions with the newer libsecp256k1, which MuSig2 already links | About 40 kB, estimated from the older one's table and code | Its Rust binding randomizes its context after each signature, which would slow the nodes' signing too. That was not measured. It is the best next step. |
