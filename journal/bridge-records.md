@@ -32,4 +32,11 @@ A rollover alone merges nothing, because the redeemer takes the largest vault th
 - An operator holds 256 assignments at most, which is one Release. Without that bound, the repayment of its fronted coins would wait behind thousands of signatures.
 - It is automatic, because an era renews itself each year with nobody's command.
 
-The test lowers the threshold to 200 vaults. No run has had 516,096.
+The test lowers the threshold to 200 vaults. Two runs with temporary changes went further, once each.
+
+| Run | Result |
+|---|---|
+| In one process, with the real rules, selection and plan: 520,009 vaults and 4 operators | The plan was refused with 8,255 sweeps. After 4 rounds, 515,929 vaults gave 8,190 sweeps and a plan of 74.8 MB, whose limit is 83.9. It was stopped there, and no sweep was signed. |
+| On processes, with a limit of 8 sweeps and a threshold of 252 vaults: 700 real deposits and 4 operators | `tovana upgrade` was refused with 12 sweeps. The operators merged 704 vaults within 110 blocks, and the repeated command renewed the era. An audit followed. |
+
+A node also read a request of 75 MB on the plan's route. The full count on processes needs 520,000 presigned deposits, and was not run.

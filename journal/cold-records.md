@@ -71,9 +71,19 @@ A delta had 390 MiB, and the files of one process 4,480 MiB. The load has almost
 | 480,000 withdrawals, which are 0.95 of a height | 8.1; 11 | **42.6**; 113 | Not run |
 | 700,000 repeated keys | 1.0; 2 | 14.6; 18 | Not run |
 
-**The withdrawals miss the goal of 30 s.** Each inserts about five keys, and each insertion opens a stub. The cheaper insertion copies a bucket's nodes in place of rebuilding them,
+**The withdrawals missed the goal of 30 s.** Each inserts about five keys, and each insertion opens a stub. The cheaper insertion copies a bucket's nodes in place of rebuilding them,
 stops at the first run that completes a stub's digest, and reads ahead only the stub's own pages. The guess was that it would halve the time. It saved a fifth of the CPU, and the profile is now flat.
-Era 2's heights have 2.5 times fewer bytes, and were not run.
+
+The overlay merged after every 100,000 writes, so that height opened most stubs and rebuilt most buckets many times, with one disk request for each page. It now holds one write for each 32 cold records,
+and nearby pages share a request. A table of key ranges then replaced the binary search for a page, which took 12% of the CPU. All of these ran on 4 cores of a busy machine, where a new state took 10 to 15 s.
+
+| Withdrawals on the aged state | Wall seconds | CPU seconds |
+|---|---|---|
+| Before | 48.6; 52.5; 54.9 | 82; 85; 86 |
+| Larger merges and requests, alternating with those runs | 35.0; 34.0 | 58; 52 |
+| With the table too, at a lower load | **25.3** | 45 |
+
+In that last run, keyed payments took 19.9 s, and repeated keys 12.7 s. Era 2's heights have 2.5 times fewer bytes, and were not run.
 
 `tree_benchmark` runs blocks of 180 writes on 2,000,000 accounts with no cold record. Three pairs of simultaneous runs on a loaded Xeon took 18.3, 15.6 and 14.5 s before this change, and 18.6, 15.9 and 14.7 s after it.
 

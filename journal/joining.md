@@ -62,7 +62,8 @@ With more games than that, every round of step bisection repeated every long rep
 | An interval that does not grow with the state | Not built. | 130 archived bytes a transfer with 20,000,000 accounts |
 | Delaying the early Selects while the replay runs | Not built. It would add about 100 blocks. | Those Selects lose their margin. |
 
-The scenario `archived-games` plays the games on processes, with a small state.
+The scenario `archived-games` plays the games on processes, with 2,000 accounts. With 40 operators and `--short-windows --slowdown 2`, the watcher won all forty, and every move
+had at least 26 blocks to spare. So it did with 13 operators and no slowdown. Each is one run on 6 cores. Their replays are short, so the times at full size remain a calculation.
 
 ## A long base chain
 
@@ -72,6 +73,19 @@ which no run had shown before. The first attempt mined 2,600,000 blocks while th
 It did show that settlement executed 50 heights a second on an overloaded machine, where the follower stored 1,100 blocks. A height costs 0.3 ms, but passed between threads eight times. A backlog
 now stays on one thread. The growing chain then ran at 1,300 heights a second, on 6 cores of the same machine, so the two figures do not isolate the change.
 
+At 1,058,015 blocks, which are two years, on 6 cores of an overloaded machine:
+
+| Start | Seconds | CPU seconds of the guard and the replica |
+|---|---|---|
+| A restart of the operator, two runs | 16.3; 9.9 | 2 + 9; 2 + 8 |
+| A restart of the watcher, two runs | 12.3; 8.8 | 4 + 8; 5 + 9 |
+| A new standing watcher has the base chain, one run | 644 | 135 + 99 |
+| It has the signed snapshot | 732 | 198 + 109 |
+| It covers every vault, and is ready | 758 | 234 + 121 |
+
+Those blocks are nearly empty. A watcher with an empty disk took 64 s for 8,202 full blocks, which is 26 µs a transaction, settlement included. Five years have 2,630,000 blocks, and 65,000,000 transactions
+at 25 a block. **That extrapolates to 31 + 28 minutes**, if the index stays as fast at 26 times the size. So the hour holds up to about five years, and not at any age.
+
 A follower that fetches old blocks on demand would make the start constant. It was not built: the registry must be read from every block, since a snapshot cannot be trusted to name its own signers,
 and the lookups of spends and transactions would all depend on the network.
 
@@ -79,7 +93,11 @@ and the lookups of spends and transactions would all depend on the network.
 
 `replay_benchmark` leaves out the peers' exports, the download, the two stores and the replica. `e2e/time_age.py replay` erases a real watcher beside one operator, with 2,000,000 accounts. The first run gave
 **126,000 transfers a second** for 6,400,000, and the guard used 4 of 32 cores. Most intervals never started: the peer exported one state at a time, a refused request waited 5 s, and the first export was of a state that the watcher had.
-A large node now exports four at once, and a short history has shorter intervals.
+A large node now exports four small states at once, and a short history has shorter intervals.
+
+Two runs then gave **235,000 and 234,000 transfers a second** for 15,000,000, so the goal of 500,000 is not shown. Other work took about half of the 32 cores in all these runs, and the histories differ. A transfer cost
+26 µs of CPU in the guard, 20 in the replica and 7 to 10 in the peer. The replica executes the same log for itself, until the guard has overtaken it. The longest interval set the time. It waited 15 s for one large checkpoint,
+whose signatures are verified on one core as it arrives. Verifying them in parallel, and holding the replica back, are the next things to try.
 
 ## What is left
 
