@@ -27,6 +27,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A watcher replays eight intervals at once, and may have few peers. So a large node exports several.
 const CORES_PER_EXPORT: usize = 8;
 const MAX_PEER_EXPORTS: usize = 4;
+/// An export takes one permit for this many entries of the ledger, so large states go one at a time.
+const ENTRIES_PER_PERMIT: u64 = 4_000_000;
 
 /// The digest of each complete page of results, so that a signature hashes one page at most.
 #[derive(Default)]
@@ -41,8 +43,8 @@ enum SenderKind {
 }
 
 struct Exports {
-    /// For each [`SenderKind`].
-    permits: [Arc<Semaphore>; 3],
+    /// For each [`SenderKind`], with their total.
+    permits: [(Arc<Semaphore>, u64); 3],
     /// Those from which no call is reading.
     waiting: Mutex<Vec<Export>>,
 }
@@ -59,7 +61,8 @@ struct Export {
 pub(super) fn build_routes(guard: &Guard) -> Router {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let peer_export_count = (core_count / CORES_PER_EXPORT).clamp(1, MAX_PEER_EXPORTS);
-    let permits = [peer_export_count, 1, 1].map(|count| Arc::new(Semaphore::new(count)));
+    let permits =
+        [peer_export_count, 1, 1].map(|count| (Arc::new(Semaphore::new(count)), count as u64));
     let exports = Arc::new(Exports { permits, waiting: Mutex::default() });
     let read_state = peer::route(guard, move |guard: Guard, sender, request| {
         let exports = exports.clone();
@@ -119,9 +122,12 @@ impl Exports {
         };
         let start_export = || {
             ensure!(offset == 0, "the export of height {height} has ended");
-            let permits = self.permits[find_sender_kind(guard, &sender) as usize].clone();
-            let permit =
-                permits.try_acquire_owned().context("this node is exporting another state")?;
+            let (permits, total) = self.permits[find_sender_kind(guard, &sender) as usize].clone();
+            let entry_count = guard.settlement.get_view().ledger.len();
+            let count = entry_count.div_ceil(ENTRIES_PER_PERMIT).clamp(1, total) as u32;
+            let permit = permits
+                .try_acquire_many_owned(count)
+                .context("this node is exporting another state")?;
             Ok(Export::start(guard, position, permit.into()))
         };
         let mut export = waiting.map_or_else(start_export, Ok)?;
