@@ -62,7 +62,21 @@ Overlapping checks now count as busy too. The gain is not measured, because the 
 Each read of a store was a blocking task that waited for the one connection, so a gateway that was short of CPU had 579 threads. Reads now share a queue, like writes. That changed no latency that could be measured here.
 
 The five faults at 2,000 payouts a second, with a debug build and no idle core, paid each of 72,000 identifiers once and delivered all 1,800 incoming payments. Recovery was slow: the last answer came 70 s after the load.
-A payout that the ledger refuses behind other nonces is found only by the mempool's check after 1 s, and a second copy causes many of those in turn. That cause is argued from the code.
+A payout that the ledger refuses behind other nonces is found only by the mempool's check after 1 s, and a second copy causes many of those in turn.
+
+The debug build was not the cause. A release build had not recovered two minutes after the load. Its database showed that the first four faults had ended within seconds, and that the 3,257 open payouts all dated from
+the second copy, which had paid 401. The wallet cannot withdraw such a payout, because its signature holds the nonce in the mempool. So a node now looks up the key of a transfer that waits for earlier nonces,
+and refuses it if that key is used. All of them then leave together. That costs one lookup for each waiting keyed transfer, which was not timed.
+
+| `faults --duration 36s`, release builds, 4 operators, shared machine | The last answer came after the load | p99 after the second copy |
+|---|---|---|
+| Before, 500 a second | 16.5 s | 18.4 s |
+| Before, 1,000 a second, and twice at 2,000 | None of the three ended within 170 or 220 s of its start | |
+| After, 1,000 a second | 0.3 s | 1.0 s |
+| After, 2,000 a second, three runs | 0.08 to 0.11 s | 2.1 to 2.5 s |
+
+Two of the pairs ran at the same time, with load averages of about 400 and 100. The builds also differ in other changes, none of them in the mempool's check. Each finished run paid every identifier once.
+The slowest period is now that of the lost quorum, with a p99 of 7.9 to 9.4 s at 2,000 a second.
 
 ## Wrong guesses
 
