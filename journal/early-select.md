@@ -48,6 +48,10 @@ This adds one way to lose: an old backup is restored within one move's timeout, 
 
 One run with 13 operators, `--accounts 20000 --transfer-rate 300 --short-windows`, on a shared machine, had a margin of 28. Each Select was sent within 0.27 s of its Assert, of which 0.2 s is the block interval.
 
+The same with 40 operators and seed 84511 had a margin of exactly 25, in one run on a loaded machine. The median Select was sent 0.2 to 0.3 s after its Assert, and the slowest after 0.8 s, which is four of these blocks.
+It took 19 minutes, of which about 13 went to the operators' 1,560 channels, and wrote 36 GiB. An operator held 829 MiB: 388 of base blocks, 201 in its replica, and 169 of records.
+Opening only the channels against the cheater would save most of that time. We did not, because it changes the workload.
+
 ## What it does not gain
 
 A cheater that asserts in the block of the Challenge still takes the first Select down to 23, because
