@@ -47,3 +47,6 @@ audit waits as long for each node's history.
 
 A p99 under 3 s was a goal for the full size, and CPU time alone cannot reach it. The load lasts 180 s, so 1% of it is 1.8 s. Each round kills every operator for 0.4 to 6 s, and four other faults of that length each stop over a third of the operators about half of the time.
 With two rounds inside the load, those outages delay more than 1% of the transfers by 3 s on nine seeds in ten, even if every node recovers at once. That is computed from the schedule, and not measured.
+
+CPU time is still the larger cause. One run of `chaos --accounts 200000 --seed 38116` at `41dcdfa5` used 28 of 32 cores of an EPYC without AVX-512, at 2 to 4 blocks a second, and its median was 10 to 29 s in each period of 39 s.
+The scenario's own process also logged "accept error: Too many open files", which was not investigated. The run was stopped after 195 s, so the checker did not judge it.

@@ -102,15 +102,20 @@ Runs on a busy machine differ by more than these changes do. So each variant ran
 | That, with huge pages throughout | 330 (325 to 383) | 545 | No |
 | That, with batches of at most 32 signatures | 344 (337 to 365) | 457 | No |
 
+A second such run, at 21 blocks a second, did not repeat the gain of the kept row: 425 millicores before, and 424 after.
+
 Three more such runs on the other EPYC gave 3% less to 1% more for the first use of huge pages, at 30 to 40 MiB, and 2 to 6% less for the second, at 95 to 180 MiB. An operator has 70 MiB to spare.
 A guard with the replica's purge delay took as much CPU time as before, and 55 MiB more.
 
 The goal of 12 cores is still far off: the EPYC without AVX-512 gave the older code 26 cores and a p99 of 2.5 s. In the later runs the host took 3 to 8 cores, and 3,000 transfers a second then exceeded the capacity of both builds.
 So those runs compare neither the builds, nor block intervals of 45 and 60 ms.
+One run of `41dcdfa5` on another such machine, which lost 0.6 cores to its host, took 26.7 cores with a p99 of 3.2 s and no timeout. At 6,000 transfers a second, transfers timed out within 20 s.
+
+With 20,000,000 accounts and four operators, that machine was offered 40,000 keyed payments a second for 5 s. It acknowledged 74% with a p99 of 2.1 s, and refused the rest.
 
 ## What did not help
 
 - **Another SHA-256 library for the channels' scripts**, which are a quarter of a new guard's time. A leaf took 156 ns against 154, a node 130 against 167, and a lock 331 against 387.
-- **Thin LTO with one codegen unit** shrank the binary from 141 to 97 MB, and its clean build took 53 CPU minutes on a loaded machine. Its speed was not measured, so the profile is unchanged.
+- **Thin LTO with one codegen unit** shrank the binary from 141 to 97 MB, and its clean build took 53 CPU minutes on a loaded machine. In one run side by side, replicas took 409 millicores (392 to 458) against 424 (411 to 436), and guards no less. The profile is unchanged.
 - **A lower priority for the guard's verification of checkpoints** was not built, because whoever can load the replica could then slow the disputes.
 - **Taking the verdicts on signatures from the replica** would save a quarter of a guard's time. It was not built, because the guard must not depend on a process that any peer can reach.
