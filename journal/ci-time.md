@@ -154,3 +154,6 @@ Context switches are about 15% of an idle devnet's samples, which bounds that ga
 - **Lockstep for speed.** `Devnet::mine_in_lockstep` replaced five private loops, and keeps their polling interval. A node reacts to a block after it has
   processed it, so faster polling would take time from those reactions. No test with a free-running clock was converted.
 - **A range of ports for each nextest slot.** The binaries of earlier releases would ignore it.
+
+With that schedule, a clean clone passed in **1,372 s, so the estimate of 17 minutes was wrong**. A build on two cores ran beside most of it. Every other stage had ended after 900 s, and 198 process tests after 1,090 s.
+The guard's longest simulation ended last, alone on one core, because it had received little time under `SCHED_IDLE`. It runs at nice 11 again, which was not timed in a whole run.

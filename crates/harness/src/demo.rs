@@ -124,9 +124,11 @@ impl Demo<'_> {
     }
 
     async fn run_withdrawal(&self) -> anyhow::Result<()> {
-        let amount = AMOUNT.saturating_sub(self.run.get_parameters().min_withdrawal_fee);
+        let fee = self.run.client.quote_withdrawal_fee(1, AMOUNT).await?;
+        let amount = AMOUNT.saturating_sub(fee);
         print_step!(self, "Withdrawal: the recipient takes {amount} back to the base ledger.");
-        let record = self.users.withdraw(RECIPIENT_INDEX, amount).await?;
+        let users = self.users.clone().with_withdrawal_fee(fee);
+        let record = users.withdraw(RECIPIENT_INDEX, amount).await?;
         let Some(txid) = record.payout_txid else {
             bail!("the withdrawal failed: {:?}", record.error)
         };

@@ -37,6 +37,7 @@ pub struct Users {
     history: HistoryWriter,
     timeout: Option<Duration>,
     forces_exits: bool,
+    withdrawal_fee: Option<Amount>,
     /// Held while a withdrawal takes its nonce.
     wallets: Arc<parking_lot::Mutex<HashMap<u64, Arc<tokio::sync::Mutex<Wallet>>>>>,
     /// The key of the spare connector for an account's next withdrawal.
@@ -51,6 +52,7 @@ impl Users {
             history: history.clone(),
             timeout: None,
             forces_exits: false,
+            withdrawal_fee: None,
             wallets: Arc::default(),
             spare_keys: Arc::default(),
         })
@@ -60,6 +62,12 @@ impl Users {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout: Some(timeout), ..self }
+    }
+
+    /// By default each withdrawal pays the fee that is quoted when it is signed.
+    #[must_use]
+    pub fn with_withdrawal_fee(self, fee: Amount) -> Self {
+        Self { withdrawal_fee: Some(fee), ..self }
     }
 
     /// Makes withdrawals go straight to the base ledger, through watchers alone.
@@ -233,7 +241,10 @@ impl Users {
             wallet.advance_nonce(load.accounts.nonces.get_lowest(account_index));
         }
         let destination = wallet.get_keys().payout.get_output_key();
-        let fee = self.client.quote_withdrawal_fee(1, amount).await?;
+        let fee = match self.withdrawal_fee {
+            Some(fee) => fee,
+            None => self.client.quote_withdrawal_fee(1, amount).await?,
+        };
         let spare_key = self.spare_keys.lock().remove(&account_index);
         let key = spare_key.unwrap_or_else(|| generate_connector_key(&wallet));
         let mut pending = sign_with_connector(&mut wallet, key, destination, amount, fee).await?;
