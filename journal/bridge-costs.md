@@ -80,4 +80,4 @@ with a margin of 16 blocks of 200 ms. The two earlier runs had 22.
 ## With 40 operators
 
 In era 1, `challenge-flood --accounts 200000 --transfer-rate 300 --operators-challenge` ran out of 64 GiB at stage 3, with a margin of 17 blocks by then. With 16 operators it passed, with a margin of 23.
-In era 3, with each witness stored once, [it passes with 40](../docs/results.md). That run had its data in memory, and shared the machine with a build and the test suite.
+In era 3, with each witness stored once, [it passes with 40](results-of-a92db785.md#era-3). That run had its data in memory, and shared the machine with a build and the test suite.

@@ -109,3 +109,22 @@ With 13 operators, the previous release and `75d185f0` ran alternately on an idl
 | Healthy | 671; 636; 685 | 409; 404; 405 |
 | The 12 s in which 4 operators are killed | 1,099; 983; 939 | 609; 598; 1,088 |
 | With those 4 down | 947; 927; 961 | 558; 557; 554 |
+
+## The final code against both earlier releases
+
+Commit `8299e998` ran with 40 operators across emulated regions, behind six delay proxies, with its data in memory. Each cell has the worst region's p99 in ms for each run. The builds alternated on an idle EPYC without AVX-512.
+
+| Build | Healthy | The 20 s after 13 are killed | The next 15 s | Healthy p50 | Idle cores |
+|---|---|---|---|---|---|
+| `c4f46e39` | 897; 768; 749 | 1,112; 1,075; 1,138 | 1,155; 1,101; 1,149 | 526–542 | 5–7 |
+| `8299e998` | 669; 569; 582 | 678; 815; 626 | 586; 578; 583 | 328–336 | 8–10 |
+| `fd3505e` | 447; 429; 426 | 830; 917; 857 | 863; 887; 882 | 290–293 | 13 |
+| `8299e998` | 572; 584; 866 | 630; 642; 656 | 580; 591; 572 | 329–333 | 9–10 |
+| `8299e998` alone, on an EPYC with AVX-512 | 484; 511; 531 | 615; 564; 565 | 609; 556; 575 | 302–315 | 10–12 |
+
+The healthy p99 is above the 496 to 520 ms that [an earlier build](handoffs.md#forty-processes) had on the same kind of machine. Those runs measured seconds 2 to 22, and these seconds 5 to 30. We did not trace the difference, so a regression is not excluded.
+
+## The demo was broken
+
+The check of the README on a fresh clone found that `tovana demo` failed at its withdrawal. It kept `min_withdrawal_fee`, while the load's users had begun to pay the higher quoted fee.
+No test ran the demo, so CI had passed. A test now runs it up to the paid withdrawal. It leaves out the game, whose moves have 4 s each, which a loaded CI machine may miss.
