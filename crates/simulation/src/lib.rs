@@ -5,6 +5,9 @@
 //! | `TOVANA_SEED` | Runs only this seed |
 //! | `TOVANA_SCHEDULES` | Runs this many seeds, from 0 |
 
+#[cfg(target_os = "linux")]
+pub mod faults;
+
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::ops::{Range, RangeInclusive};
