@@ -277,12 +277,16 @@ test("a request is paid once, and exactly one of collecting and cancelling wins"
   for (const idempotencyKey of ["1", "2", "3"]) {
     const link = await sender.createLink(5_000n, { idempotencyKey });
     await expect.poll(async () => (await devnet.client.readLink(link)).state).toBe("open");
-    const [collection, cancellation] = await Promise.all([
+    const [collection, cancellation] = await Promise.allSettled([
       relative.collectLink(link),
       sender.cancelLink(link),
     ]);
-    expect([collection.state, cancellation.state].sort()).toEqual(["failed", "paid"]);
-    if (collection.state === "paid") expected += 5_000n;
+    const isCollected = collection.status === "fulfilled";
+    expect(isCollected ? [collection, cancellation] : [cancellation, collection]).toMatchObject([
+      { value: { state: "paid" } },
+      { reason: { code: isCollected ? "collected" : "cancelled" } },
+    ]);
+    if (isCollected) expected += 5_000n;
   }
   await devnet.expectBalance(relative.address, expected);
 });

@@ -1,4 +1,4 @@
-/** Checks of the arguments that WebAssembly would otherwise convert without an error. */
+/** Checks of the arguments that a call would otherwise convert or ignore without an error. */
 
 import { parse } from "smol-toml";
 import { TovanaError } from "./errors.js";
@@ -6,6 +6,18 @@ import type { Request, Row } from "./types.js";
 
 const MAX_U64 = 2n ** 64n - 1n;
 const MAX_U32 = 2 ** 32 - 1;
+const REQUEST_FIELDS: Record<Request["kind"], string[]> = {
+  transfer: ["rows"],
+  withdrawal: ["rows", "fee"],
+  exit: ["rows", "fee"],
+  base_payment: ["rows", "fee"],
+  deposit: ["amount", "fee", "maxFee"],
+  link: ["amount"],
+  request: ["request", "amount"],
+};
+const ROW_FIELDS = ["payee", "amount", "reference"];
+/** A result's rows have these too, and a program may send its unpaid rows again. */
+const ROW_STATUS_FIELDS = ["state", "nonce", "operationId", "txid", "error"];
 
 export function buildArgumentError(name: string, value: unknown, expected: string): TovanaError {
   const isShown = typeof value === "bigint" || typeof value === "number";
@@ -19,6 +31,27 @@ export function buildArgumentError(name: string, value: unknown, expected: strin
 export function checkText(name: string, value: unknown): string {
   if (typeof value !== "string") throw buildArgumentError(name, value, "a string");
   return value;
+}
+
+/** A missing flag has `defaultValue`. */
+export function checkFlag(name: string, value: unknown, defaultValue = false): boolean {
+  if (value !== undefined && typeof value !== "boolean")
+    throw buildArgumentError(name, value, "a boolean");
+  return value ?? defaultValue;
+}
+
+/** Refuses each field of `value` that is defined and is not one of `fieldNames`. */
+export function checkFields(name: string, value: unknown, fieldNames: string[]): void {
+  if (typeof value !== "object" || value === null || value instanceof Date)
+    throw buildArgumentError(name, value, "an object");
+  // Unlike `Object.keys`, this finds the fields of a signal that is passed in place of the options.
+  for (const field in value) {
+    if (fieldNames.includes(field) || Reflect.get(value, field) === undefined) continue;
+    throw new TovanaError({
+      code: "invalid_argument",
+      message: `${name} has the field ${JSON.stringify(field)}; expected only ${fieldNames.join(", ")}`,
+    });
+  }
 }
 
 export function checkBigInt(name: string, value: unknown, min = 0n): bigint {
@@ -79,26 +112,38 @@ function encodeToml(value: unknown): string {
 
 /** Returns the JSON that the module reads. `address` is the payee of a deposit. */
 export function encodeRequest(request: Request, address: string): string {
+  const kind = checkText("kind", (request as Request | undefined)?.kind);
+  if (!Object.hasOwn(REQUEST_FIELDS, kind)) {
+    const message = `kind is ${JSON.stringify(kind)}; expected one of ${Object.keys(REQUEST_FIELDS).join(", ")}`;
+    throw new TovanaError({ code: "invalid_argument", message });
+  }
+  const fieldNames = ["kind", "idempotencyKey", "allowEqual", ...REQUEST_FIELDS[request.kind]];
+  checkFields(`a request of the kind ${kind}`, request, fieldNames);
   const fields: Partial<Record<"amount" | "fee" | "maxFee" | "request" | "kind", unknown>> =
     request;
   const encodeAmount = (name: "amount" | "fee" | "maxFee") =>
     checkOptional(name, fields[name], checkBigInt)?.toString();
   let rows: Row[] = [];
   if (request.kind === "deposit") rows = [{ payee: address, amount: request.amount }];
-  else if ("rows" in request) rows = checkList("rows", request.rows);
+  else if (request.kind !== "link" && request.kind !== "request")
+    rows = checkList("rows", request.rows);
   return JSON.stringify({
-    kind: checkText("kind", request.kind),
-    rows: rows.map(encodeRow),
+    kind,
+    rows: Array.from(rows, encodeRow),
     amount: encodeAmount("amount"),
     request: checkOptional("request", fields.request, checkText),
     idempotencyKey: checkOptional("idempotencyKey", request.idempotencyKey, checkText),
     fee: encodeAmount("fee"),
     maxFee: encodeAmount("maxFee"),
-    allowEqual: request.allowEqual === true,
+    allowEqual: checkFlag("allowEqual", request.allowEqual),
   });
 }
 
-function encodeRow({ payee, amount, reference = "" }: Row, index: number): string[] {
+function encodeRow(row: Row, index: number): string[] {
+  const isStatus = Object.hasOwn(Object(row) as object, "state");
+  const fieldNames = isStatus ? [...ROW_FIELDS, ...ROW_STATUS_FIELDS] : ROW_FIELDS;
+  checkFields(`the row at index ${index}`, row, fieldNames);
+  const { payee, amount, reference = "" } = row;
   return [
     checkText(`payee at index ${index}`, payee),
     amount === "all" ? amount : checkBigInt(`amount at index ${index}`, amount, 1n).toString(),

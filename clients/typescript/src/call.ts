@@ -1,5 +1,6 @@
 /** Runs the functions of the WebAssembly module, and converts their errors. */
 
+import { buildArgumentError, checkFields } from "./arguments.js";
 import { TovanaError } from "./errors.js";
 import type { CallOptions, ErrorFields, Progress } from "./types.js";
 
@@ -8,10 +9,26 @@ interface Call {
   onEvent: (progress: Progress) => void;
 }
 
+/** Returns the options that every call has, and refuses any other that is not in `ownNames`. */
+export function checkOptions<Options extends CallOptions>(
+  options: Options,
+  ...ownNames: (keyof Options & string)[]
+): CallOptions {
+  checkFields("options", options, [...ownNames, "signal", "onProgress"]);
+  const { signal, onProgress }: Partial<Record<keyof CallOptions, unknown>> = options;
+  if (signal != null && typeof (signal as Partial<AbortSignal>).throwIfAborted !== "function")
+    throw buildArgumentError("signal", signal, "an AbortSignal");
+  if (onProgress != null && typeof onProgress !== "function")
+    throw buildArgumentError("onProgress", onProgress, "a function");
+  return { signal: options.signal, onProgress: options.onProgress };
+}
+
+/** A call with options of its own passes the result of `checkOptions`. */
 export async function runCall<T>(
-  { signal, onProgress }: CallOptions,
+  options: CallOptions,
   start: (call: Call) => Promise<unknown>,
 ): Promise<T> {
+  const { signal, onProgress } = checkOptions(options);
   signal?.throwIfAborted();
   const controller = new AbortController();
   const forwardAbort = () => controller.abort(signal?.reason);

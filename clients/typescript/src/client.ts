@@ -3,12 +3,13 @@ import {
   checkBigInt,
   checkCount,
   checkDate,
+  checkFlag,
   checkList,
   checkOptional,
   checkText,
   encodeNetwork,
 } from "./arguments.js";
-import { runCall, runSync } from "./call.js";
+import { checkOptions, runCall, runSync } from "./call.js";
 import { loadModule } from "./offline.js";
 import { type Statement, wrapStatement } from "./statement.js";
 import type { Account, CallOptions, LinkStatus, Payment, RequestPayment } from "./types.js";
@@ -31,6 +32,8 @@ export interface StatementFilter extends CallOptions {
   end?: Date;
 }
 
+const FILTER_FIELDS = ["account", "txid", "cursor", "start"] as const;
+
 /** Reaches a network through any of its nodes, and verifies their answers. */
 export class Client {
   readonly networkId: string;
@@ -47,10 +50,11 @@ export class Client {
 
   /** `network` is the text of the trusted `network.toml`. */
   static async connect(network: string, options: ClientOptions = {}): Promise<Client> {
+    const callOptions = checkOptions(options, "timeoutMs", "cache", "trustedCommittees");
     const { timeoutMs = 30_000, cache, trustedCommittees = [] } = options;
     await loadModule();
     return new Client(
-      await runCall(options, (call) =>
+      await runCall(callOptions, (call) =>
         native.Client.connect(
           encodeNetwork(network),
           checkCount("timeoutMs", timeoutMs),
@@ -68,12 +72,16 @@ export class Client {
   }
 
   /** Fails with the code `unproved` if no node proves the account, unless `allowUnproved` is set. */
-  getAccount(
+  async getAccount(
     address: string,
     options: CallOptions & { allowUnproved?: boolean } = {},
   ): Promise<Account> {
-    return runCall(options, (call) =>
-      this.native.getAccount(checkText("address", address), options.allowUnproved === true, call),
+    return runCall(checkOptions(options, "allowUnproved"), (call) =>
+      this.native.getAccount(
+        checkText("address", address),
+        checkFlag("allowUnproved", options.allowUnproved),
+        call,
+      ),
     );
   }
 
@@ -99,11 +107,11 @@ export class Client {
   }
 
   /** Returns the payer's fee for each withdrawal of a batch whose mean amount is `amount`. */
-  quoteWithdrawalFee(
+  async quoteWithdrawalFee(
     withdrawalCount = 1,
     options: CallOptions & { amount?: bigint } = {},
   ): Promise<bigint> {
-    return runCall(options, (call) =>
+    return runCall(checkOptions(options, "amount"), (call) =>
       this.native.quoteWithdrawalFee(
         checkCount("withdrawalCount", withdrawalCount),
         checkBigInt("amount", options.amount ?? 0n),
@@ -129,12 +137,13 @@ export class Client {
     recipient: string,
     options: CallOptions & { after?: bigint } = {},
   ): AsyncGenerator<Payment, never> {
+    const callOptions = checkOptions(options, "after");
     const after = checkBigInt("after", options.after ?? 0n);
     const stream = runSync<native.PaymentStream>(() =>
       this.native.streamPayments(checkText("recipient", recipient), after),
     );
     try {
-      for (;;) yield await runCall<Payment>(options, (call) => stream.receivePayment(call));
+      for (;;) yield await runCall<Payment>(callOptions, (call) => stream.receivePayment(call));
     } finally {
       stream.free();
     }
@@ -142,22 +151,25 @@ export class Client {
 
   /** The statement ends at `filter.end`, or at the newest block. */
   async readStatement(filter: StatementFilter = {}): Promise<Statement> {
-    return wrapStatement(await this.#openStatement(filter), false, filter);
+    const options = checkOptions(filter, ...FILTER_FIELDS, "end");
+    return wrapStatement(await this.#openStatement(filter, options), false, options);
   }
 
   /** Like `readStatement`, but waits for new entries and never ends. */
   async followStatement(filter: Omit<StatementFilter, "end"> = {}): Promise<Statement> {
-    return wrapStatement(await this.#openStatement(filter), true, filter);
+    const options = checkOptions(filter, ...FILTER_FIELDS);
+    return wrapStatement(await this.#openStatement(filter, options), true, options);
   }
 
   /** Returns the bytes of the CSV file of `tovana wallet statement`. */
   async exportStatement(filter: StatementFilter = {}): Promise<Uint8Array<ArrayBuffer>> {
-    const statement = await this.#openStatement(filter);
-    return runCall(filter, (call) => statement.readCsv(call));
+    const options = checkOptions(filter, ...FILTER_FIELDS, "end");
+    const statement = await this.#openStatement(filter, options);
+    return runCall(options, (call) => statement.readCsv(call));
   }
 
-  #openStatement(filter: StatementFilter): Promise<native.Statement> {
-    return runCall(filter, (call) =>
+  #openStatement(filter: StatementFilter, options: CallOptions): Promise<native.Statement> {
+    return runCall(options, (call) =>
       this.native.openStatement(
         checkOptional("account", filter.account, checkText),
         checkOptional("txid", filter.txid, checkText),

@@ -87,7 +87,7 @@ export interface Row {
 export interface Identity {
   /** Without it, the wallet generates an identifier, and you must call `acknowledgeOperation`. */
   idempotencyKey?: string;
-  /** Lets a request without a key begin while an equal one is unfinished. */
+  /** Lets a request begin while an equal one is unfinished. One with a key refuses it. */
   allowEqual?: boolean;
 }
 
@@ -120,6 +120,8 @@ export interface Plan {
   kind: OperationKind;
   /** A withdrawal above the ledger's limit has several. */
   rows: Terms[];
+  /** What the collector receives, if the plan funds a payment link. */
+  linkAmount: bigint | null;
   /** A transfer without a key gets its identifier later, in the `stored` event. */
   idempotencyKey: string | undefined;
   /** Returns the operation in any state. A second call returns the first call's promise. */
@@ -175,7 +177,17 @@ export interface StoredOperation {
   kind: OperationKind;
   createdMs: number;
   isFinished: boolean;
-  rows: Terms[];
+  isCancelling: boolean;
+  /** What the collector receives, if the operation funds a payment link. */
+  linkAmount: bigint | null;
+  rows: StoredRow[];
+}
+
+export interface StoredRow extends Terms {
+  /** An open row is `stored`, `signed`, or `debited` if it is a withdrawal that awaits its payout. */
+  state: "stored" | "signed" | "debited" | "paid" | "failed";
+  nonce: bigint | null;
+  txid: string | null;
 }
 
 /** `index` is that of a withdrawal's row. `confirmationCount` may fall after a reorg. */
@@ -229,9 +241,9 @@ export interface LinkStatus extends Link {
 }
 
 export interface LinkResult {
-  /** `paid` means that this wallet has the funds. After `open`, repeat the call. */
-  state: State;
-  error: ErrorFields | null;
+  /** This wallet has the funds. Any other outcome throws. */
+  state: "paid";
+  error: null;
   status: LinkStatus;
   isRepeat: boolean;
 }

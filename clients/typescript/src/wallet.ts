@@ -1,7 +1,15 @@
 import { openStore } from "#platform";
 import * as native from "../wasm/tovana.js";
-import { checkBigInt, checkCount, checkOptional, checkText, encodeRequest } from "./arguments.js";
-import { runCall, runSync } from "./call.js";
+import {
+  checkBigInt,
+  checkCount,
+  checkFields,
+  checkFlag,
+  checkOptional,
+  checkText,
+  encodeRequest,
+} from "./arguments.js";
+import { checkOptions, runCall, runSync } from "./call.js";
 import type { Client } from "./client.js";
 import { TovanaError } from "./errors.js";
 import { deriveAddress, parseLink } from "./offline.js";
@@ -10,6 +18,8 @@ import type {
   Account,
   BaseBalance,
   CallOptions,
+  ErrorFields,
+  Link,
   LinkResult,
   LinkStatus,
   Operation,
@@ -22,7 +32,7 @@ import type {
 } from "./types.js";
 
 export interface WalletOptions {
-  /** Node.js needs it, and processes may share it. A browser uses IndexedDB. It holds no secret. */
+  /** Node.js needs it, and processes may share it. It holds no secret. A browser refuses it. */
   stateDirectory?: string;
   /** In era 1, whose ledger records no keys, accepts keys that only this store knows. */
   allowLocalKeys?: boolean;
@@ -66,10 +76,11 @@ export class Wallet {
     mnemonic: string,
     options: WalletOptions = {},
   ): Promise<Wallet> {
+    checkFields("options", options, ["stateDirectory", "allowLocalKeys"]);
+    const allowsLocalKeys = checkFlag("allowLocalKeys", options.allowLocalKeys);
     const address = deriveAddress(mnemonic);
     const directory = checkOptional("stateDirectory", options.stateDirectory, checkText);
     const store = await openAccountStore(client, address, directory);
-    const allowsLocalKeys = options.allowLocalKeys === true;
     const wallet = runSync<native.Wallet>(
       () => new native.Wallet(client.native, mnemonic, store, allowsLocalKeys),
     );
@@ -91,12 +102,16 @@ export class Wallet {
   }
 
   /** Returns once the transfer is final. */
-  sendPayment(
+  async sendPayment(
     recipient: string,
     amount: bigint | "all",
     options: PaymentOptions & { reference?: string },
   ): Promise<Operation> {
-    return this.sendBatch([{ payee: recipient, amount, reference: options.reference }], options);
+    const paymentOptions = checkPaymentOptions(options, "reference");
+    return this.sendBatch(
+      [{ payee: recipient, amount, reference: options.reference }],
+      paymentOptions,
+    );
   }
 
   /** Pays the unpaid `rows`. The result has them in the same order. */
@@ -105,44 +120,42 @@ export class Wallet {
   }
 
   /** Deposits the coins of `baseAddress`, and waits for the credit. `fee` rises up to `maxFee`. */
-  makeDeposit(
+  async makeDeposit(
     amount: bigint,
     options: PaymentOptions & { fee?: bigint; maxFee?: bigint },
   ): Promise<Operation> {
+    const paymentOptions = checkPaymentOptions(options, "fee", "maxFee");
     return this.#pay(
       { kind: "deposit", amount, fee: options.fee, maxFee: options.maxFee },
-      options,
+      paymentOptions,
     );
   }
 
   /** Waits for the final payout. It forces the exit if no operator pays, or at once with `isForced`. */
-  makeWithdrawal(
+  async makeWithdrawal(
     destination: string,
     amount: bigint | "all",
     options: PaymentOptions & { reference?: string; fee?: bigint; isForced?: boolean },
   ): Promise<Operation> {
-    return this.withdrawBatch(
-      [{ payee: destination, amount, reference: options.reference }],
-      options,
-    );
+    checkPaymentOptions(options, "reference", "fee", "isForced");
+    const { reference, ...batchOptions } = options;
+    return this.withdrawBatch([{ payee: destination, amount, reference }], batchOptions);
   }
 
   /** Like `makeWithdrawal`, for up to 4,096 payouts. `fee` applies to each. */
-  withdrawBatch(
+  async withdrawBatch(
     rows: Row[],
     options: PaymentOptions & { fee?: bigint; isForced?: boolean },
   ): Promise<Operation> {
-    return this.#pay(
-      { kind: options.isForced ? "exit" : "withdrawal", rows, fee: options.fee },
-      options,
-    );
+    const paymentOptions = checkPaymentOptions(options, "fee", "isForced");
+    const kind = checkFlag("isForced", options.isForced) ? "exit" : "withdrawal";
+    return this.#pay({ kind, rows, fee: options.fee }, paymentOptions);
   }
 
   /** Returns a request to pay this account. It needs no network. */
-  createPaymentRequest({
-    amount,
-    reference = "",
-  }: { amount?: bigint; reference?: string } = {}): PaymentRequest {
+  createPaymentRequest(terms: { amount?: bigint; reference?: string } = {}): PaymentRequest {
+    checkFields("terms", terms, ["amount", "reference"]);
+    const { amount, reference = "" } = terms;
     return runSync(() =>
       this.#native.createPaymentRequest(
         checkOptional("amount", amount, checkBigInt),
@@ -151,18 +164,22 @@ export class Wallet {
     );
   }
 
-  /** The request's own identifier is the key. `amount` is needed if the request has none. */
+  /**
+   * The key is the `idempotencyKey` of `parsePaymentRequest`, and any other is refused. Only a
+   * request without one needs `options.idempotencyKey`, and one without an amount `options.amount`.
+   */
   async payRequest(
     request: string,
     options: Partial<PaymentOptions> & { amount?: bigint } = {},
   ): Promise<Operation> {
+    const callOptions = checkOptions(options, "amount", "idempotencyKey");
     const { amount, idempotencyKey } = options;
     const plan = await this.prepareOperation(
       { kind: "request", request, amount, idempotencyKey },
-      options,
+      callOptions,
     );
     checkText("idempotencyKey, which a request without an identifier needs,", plan.idempotencyKey);
-    return requirePaid(await plan.execute(options));
+    return requirePaid(await plan.execute(callOptions));
   }
 
   /** Funds a payment link, and returns its text. The same key and amount give the same link. */
@@ -170,12 +187,12 @@ export class Wallet {
     return checkText("link", (await this.#pay({ kind: "link", amount }, options)).link);
   }
 
-  /** Moves the link's amount to this account, unless another has it. It is safe to repeat. */
+  /** Moves the link's amount to this account, or throws if another has it. It is safe to repeat. */
   collectLink(link: string, options: CallOptions = {}): Promise<LinkResult> {
     return this.#spendLink(link, false, options);
   }
 
-  /** Takes back the funds of an own link, unless it is collected first. It is safe to repeat. */
+  /** Takes back the funds of an own link, or throws if it is collected first. It is safe to repeat. */
   cancelLink(link: string, options: CallOptions = {}): Promise<LinkResult> {
     return this.#spendLink(link, true, options);
   }
@@ -199,17 +216,27 @@ export class Wallet {
     return runCall(options, (call) => this.#native.listLinks(call));
   }
 
+  /** Returns the link that this account's transfer with `nonce` has funded, if it has funded one. */
+  readFundedLink(nonce: bigint, options: CallOptions = {}): Promise<Link | null> {
+    return runCall(options, (call) =>
+      this.#native.readFundedLink(checkBigInt("nonce", nonce), call),
+    );
+  }
+
   /** Makes every check of `request`, and computes its fees. */
   async prepareOperation(request: Request, options: CallOptions = {}): Promise<Plan> {
     const plan = await runCall<native.Plan>(options, (call) =>
       this.#native.prepare(encodeRequest(request, this.address), call),
     );
-    const { idempotencyKey, kind, rows } = plan.getRecord() as StoredOperation;
+    const { idempotencyKey, kind, rows, linkAmount } = this.#native.describePlan(
+      plan,
+    ) as StoredOperation;
     let execution: Promise<Operation> | undefined;
     return {
       quote: plan.getQuote() as Quote,
       kind,
-      rows,
+      rows: rows.map(({ payee, amount, reference }) => ({ payee, amount, reference })),
+      linkAmount,
       idempotencyKey: idempotencyKey || undefined,
       execute: (options = {}) =>
         (execution ??= runCall(options, (call) => this.#native.execute(plan, call))),
@@ -222,9 +249,11 @@ export class Wallet {
   }
 
   /** Lists up to `limit` stored operations that are older than `beforeKey`, newest first. */
-  listOperations({ beforeKey, limit = 100 }: { beforeKey?: string; limit?: number } = {}): Promise<
-    StoredOperation[]
-  > {
+  async listOperations(
+    options: { beforeKey?: string; limit?: number } = {},
+  ): Promise<StoredOperation[]> {
+    checkFields("options", options, ["beforeKey", "limit"]);
+    const { beforeKey, limit = 100 } = options;
     return runCall({}, () =>
       this.#native.listRecords(
         checkOptional("beforeKey", beforeKey, checkText),
@@ -237,12 +266,14 @@ export class Wallet {
    * Like repeating the call that stored the operation, and returns it in any state. `isForced` turns
    * a withdrawal into an exit. With `renews: false`, an expired withdrawal is not signed again.
    */
-  resumeOperation(
+  async resumeOperation(
     idempotencyKey: string,
     options: CallOptions & { isForced?: boolean; renews?: boolean } = {},
   ): Promise<Operation> {
-    const [renews, isForced] = [options.renews !== false, options.isForced === true];
-    return runCall(options, (call) =>
+    const callOptions = checkOptions(options, "isForced", "renews");
+    const renews = checkFlag("renews", options.renews, true);
+    const isForced = checkFlag("isForced", options.isForced);
+    return runCall(callOptions, (call) =>
       this.#native.resume(checkKey(idempotencyKey), renews, isForced, call),
     );
   }
@@ -263,9 +294,9 @@ export class Wallet {
   }
 
   async #pay(request: Request, options: PaymentOptions): Promise<Operation> {
-    const idempotencyKey = checkKey(options.idempotencyKey);
-    const plan = await this.prepareOperation({ ...request, idempotencyKey }, options);
-    return requirePaid(await plan.execute(options));
+    const { idempotencyKey, ...callOptions } = checkPaymentOptions(options);
+    const plan = await this.prepareOperation({ ...request, idempotencyKey }, callOptions);
+    return requirePaid(await plan.execute(callOptions));
   }
 
   async #runLinkExit<T>(
@@ -282,10 +313,13 @@ export class Wallet {
     return exit.finally(() => store.close());
   }
 
-  #spendLink(link: string, isCancelling: boolean, options: CallOptions): Promise<LinkResult> {
-    return runCall(options, (call) =>
-      this.#native.spendLink(checkText("link", link), isCancelling, call),
+  async #spendLink(link: string, isCancelling: boolean, options: CallOptions): Promise<LinkResult> {
+    const result = await runCall<LinkResult | { error: ErrorFields; status: LinkStatus }>(
+      options,
+      (call) => this.#native.spendLink(checkText("link", link), isCancelling, call),
     );
+    if (result.error !== null) throw new TovanaError({ ...result.error, link: result.status });
+    return result;
   }
 }
 
@@ -304,6 +338,14 @@ async function openAccountStore(
       message: `cannot open the store ${name}: ${String(error)}`,
     });
   }
+}
+
+function checkPaymentOptions<Options extends PaymentOptions>(
+  options: Options,
+  ...ownNames: (keyof Options & string)[]
+): PaymentOptions {
+  const callOptions = checkOptions(options, "idempotencyKey", ...ownNames);
+  return { ...callOptions, idempotencyKey: checkKey(options.idempotencyKey) };
 }
 
 function checkKey(idempotencyKey: unknown): string {

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use serde_json::{Value, json};
+use tovana_bridge::DepositError;
 use tovana_client::ClientError;
 use tovana_wallet::json::ErrorFields;
 use tovana_wallet::{Error as EngineError, StoreError};
@@ -50,8 +51,13 @@ impl From<ClientError> for Error {
 impl From<EngineError> for Error {
     fn from(error: EngineError) -> Self {
         let mut fields = json!(ErrorFields::from(&error));
-        if let EngineError::Unreported { id } = error {
-            fields["earlier_key"] = id.into();
+        match error {
+            EngineError::Unreported { id } => fields["earlier_key"] = id.into(),
+            EngineError::Client(ClientError::Deposit(DepositError::SmallVault {
+                valid_amount,
+                ..
+            })) => fields["valid_amount"] = json!(valid_amount),
+            _ => {}
         }
         Self::Fields(fields)
     }

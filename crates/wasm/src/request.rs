@@ -39,6 +39,14 @@ pub fn parse_request(
     let fields: RequestFields = serde_json::from_slice(text.as_bytes())
         .map_err(|error| Error::from_argument("request", error))?;
     let (key, allows_equal) = (fields.idempotency_key, fields.allow_equal);
+    let check_allows_equal = |key: &Option<String>| match key {
+        Some(key) if allows_equal => Err(Error::from_argument(
+            "allowEqual",
+            format_args!("the request has the key {key:.100?}, which pays once"),
+        )),
+        _ => Ok(()),
+    };
+    check_allows_equal(&key)?;
     let amount = parse_amount("amount", fields.amount)?;
     let kind = match fields.kind.as_str() {
         "transfer" => Kind::Transfer,
@@ -53,7 +61,16 @@ pub fn parse_request(
         "request" => {
             let request: PaymentRequest = fields.request.unwrap_or_default().parse()?;
             let request = request.build_request(network_id, amount)?;
-            let key = request.key.or(key);
+            let key = match (request.key, key) {
+                (Some(own_key), Some(key)) if key != own_key => {
+                    return Err(Error::from_argument(
+                        &format!("idempotencyKey {key:.100?}"),
+                        format_args!("the payment request has its own key {own_key:?}; pass none"),
+                    ));
+                }
+                (own_key, key) => own_key.or(key),
+            };
+            check_allows_equal(&key)?;
             return Ok(AnyRequest::Payment(Request {
                 key,
                 allows_equal,

@@ -1,5 +1,6 @@
 //! The engine's store over a JavaScript object. `clients/typescript/src/store.ts` has its contract.
 
+use futures::channel::oneshot;
 use js_sys::{Array, Function};
 use send_wrapper::SendWrapper;
 use tovana_wallet::{Record, Store, StoreError, get_stage};
@@ -73,8 +74,14 @@ impl Store for JsStore {
     type Lock = JsLock;
 
     async fn try_lock(&self, name: &str) -> Result<Option<JsLock>, StoreError> {
-        let release = check_answer(self.0.try_lock(name).await)?.dyn_into().ok();
-        Ok(release.map(|release| JsLock(SendWrapper::new(release))))
+        let (store, name, (sender, result)) = (self.clone(), name.to_owned(), oneshot::channel());
+        // JavaScript takes the lock even if the caller drops this future, so a task that cannot be
+        // dropped receives it. If nobody waits for the task, it drops the lock.
+        wasm_bindgen_futures::spawn_local(async move {
+            let release = check_answer(store.0.try_lock(&name).await).map(|it| it.dyn_into().ok());
+            sender.send(release.map(|it| it.map(SendWrapper::new).map(JsLock))).ok();
+        });
+        result.await.map_err(|error| StoreError(error.to_string()))?
     }
 
     async fn load_record(&self, id: &str) -> Result<Option<Record>, StoreError> {

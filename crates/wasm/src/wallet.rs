@@ -8,8 +8,8 @@ use tovana_client as sdk;
 use tovana_keys::{Keys, format_base_address, parse_base_address};
 use tovana_protocol::Amount;
 use tovana_wallet::{
-    self as engine, ClientTransport, Engine, Kind, PaymentRequest, Record, Report, ResumeOptions,
-    Store as _, json,
+    self as engine, ClientTransport, Engine, Kind, Method, PaymentRequest, Record, Report,
+    ResumeOptions, State, Store as _, json,
 };
 use wasm_bindgen::prelude::*;
 
@@ -39,11 +39,6 @@ impl Plan {
     #[wasm_bindgen(js_name = getQuote)]
     pub fn get_quote(&self) -> JsValue {
         convert_value(&json!(self.0.quote))
-    }
-
-    #[wasm_bindgen(js_name = getRecord)]
-    pub fn get_record(&self) -> JsValue {
-        convert_value(&describe_record(self.0.get_record()))
     }
 }
 
@@ -99,6 +94,11 @@ impl Wallet {
         .await
     }
 
+    #[wasm_bindgen(js_name = describePlan)]
+    pub fn describe_plan(&self, plan: &Plan) -> JsValue {
+        convert_value(&self.describe_record(plan.0.get_record()))
+    }
+
     pub async fn execute(&self, plan: Plan, call: Call) -> Result<JsValue> {
         let on_event = call.build_listener();
         call.run_query(async {
@@ -145,13 +145,13 @@ impl Wallet {
 
     #[wasm_bindgen(js_name = listUnfinished)]
     pub async fn list_unfinished(&self) -> Result<JsValue> {
-        Ok(describe_records(&self.engine.get_store().list_unfinished().await?))
+        Ok(self.describe_records(&self.engine.get_store().list_unfinished().await?))
     }
 
     #[wasm_bindgen(js_name = listRecords)]
     pub async fn list_records(&self, before_key: Option<String>, limit: usize) -> Result<JsValue> {
         let records = self.engine.get_store().list_records(before_key.as_deref(), limit).await?;
-        Ok(describe_records(&records))
+        Ok(self.describe_records(&records))
     }
 
     #[wasm_bindgen(js_name = createPaymentRequest)]
@@ -179,6 +179,15 @@ impl Wallet {
     pub async fn list_links(&self, call: Call) -> Result<JsValue> {
         call.run_query(async {
             Ok(self.engine.list_links().await?.iter().map(json::describe_link_status).collect())
+        })
+        .await
+    }
+
+    #[wasm_bindgen(js_name = readFundedLink)]
+    pub async fn read_funded_link(&self, nonce: u64, call: Call) -> Result<JsValue> {
+        call.run_query(async {
+            let link = self.engine.read_funded_link(nonce).await?;
+            Ok(link.map(|it| json!({ "link": it.to_string(), "address": it.get_address(), "amount": it.get_amount() })).into())
         })
         .await
     }
@@ -253,23 +262,44 @@ impl Wallet {
         }
         Ok(())
     }
-}
 
-fn describe_records(records: &[Record]) -> JsValue {
-    convert_value(&records.iter().map(describe_record).collect())
-}
+    fn describe_records(&self, records: &[Record]) -> JsValue {
+        convert_value(&records.iter().map(|record| self.describe_record(record)).collect())
+    }
 
-/// Returns what the store knows, which may be older than the ledgers.
-fn describe_record(record: &Record) -> Value {
-    let rows = record.rows.iter().map(|row| {
-        let engine::Terms { payee, amount, reference } = &row.terms;
-        json!({ "payee": payee.to_string(), "amount": amount, "reference": reference })
-    });
-    json!({
-        "idempotency_key": record.id,
-        "kind": record.get_kind(),
-        "created_ms": record.created_ms,
-        "is_finished": record.is_finished(),
-        "rows": Value::from_iter(rows),
-    })
+    /// Returns what the store knows, which may be older than the ledgers.
+    fn describe_record(&self, record: &Record) -> Value {
+        let has_transaction = matches!(
+            record.method,
+            Method::Deposit { certified: Some(_), .. }
+                | Method::BasePayment { funding: Some(_), .. }
+        );
+        let rows = record.rows.iter().map(|row| {
+            let engine::Terms { payee, amount, reference } = &row.terms;
+            let (state, nonce, txid) = match row.state {
+                State::Paid(proof) => ("paid", proof.nonce, proof.txid),
+                State::Failed(_) => ("failed", None, None),
+                State::Executed { nonce, .. } => ("debited", Some(nonce), None),
+                State::Open if !has_transaction => ("stored", None, None),
+                _ => ("signed", None, None),
+            };
+            json!({
+                "payee": payee.to_string(),
+                "amount": amount,
+                "reference": reference,
+                "state": state,
+                "nonce": nonce,
+                "txid": txid,
+            })
+        });
+        json!({
+            "idempotency_key": record.id,
+            "kind": record.get_kind(),
+            "created_ms": record.created_ms,
+            "is_finished": record.is_finished(),
+            "is_cancelling": record.is_cancelling,
+            "link_amount": self.engine.get_link_amount(record),
+            "rows": Value::from_iter(rows),
+        })
+    }
 }

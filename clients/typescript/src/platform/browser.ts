@@ -1,7 +1,8 @@
 /** The module's loader and the store for browsers: IndexedDB and Web Locks. */
 
-import { type DBSchema, openDB } from "idb";
+import { type DBSchema, type IDBPDatabase, openDB } from "idb";
 import initialize from "../../wasm/tovana.js";
+import { buildArgumentError } from "../arguments.js";
 import { FINAL_STAGE, type Store } from "../store.js";
 
 const NEXT_NONCE_VALUE = "next_nonce";
@@ -29,18 +30,26 @@ export function loadModule(): Promise<void> {
   ));
 }
 
-export async function openStore(storeName: string): Promise<Store> {
-  const database = await openDB<Schema>(storeName, 1, {
-    upgrade(database) {
-      const records = database.createObjectStore("records", {
-        keyPath: "position",
-        autoIncrement: true,
-      });
-      records.createIndex("id", "id", { unique: true });
-      records.createIndex("stage", "stage");
-      database.createObjectStore("values");
-    },
-  });
+export async function openStore(storeName: string, stateDirectory?: string): Promise<Store> {
+  if (stateDirectory !== undefined)
+    throw buildArgumentError("stateDirectory", stateDirectory, "none in a browser");
+  let connection = connectDatabase(storeName);
+  let isClosed = false;
+  await connection;
+  /** A browser may close a connection at any time, so a failed `run` is repeated on a new one. */
+  const useDatabase = async <T>(run: (database: IDBPDatabase<Schema>) => Promise<T>) => {
+    const used = connection;
+    try {
+      return await run(await used);
+    } catch (error) {
+      if (isClosed) throw error;
+      if (connection === used) {
+        void closeConnection(used);
+        connection = connectDatabase(storeName);
+      }
+      return run(await connection);
+    }
+  };
   // A release takes effect later, and this tab must not find its own released lock held.
   let releases: Promise<unknown> = Promise.resolve();
   return {
@@ -61,49 +70,75 @@ export async function openStore(storeName: string): Promise<Store> {
           .catch(reject);
       });
     },
-    loadRecord: async (id) => (await database.getFromIndex("records", "id", id))?.text,
-    async saveRecord(id, stage, nextNonce, text) {
-      const transaction = database.transaction(["records", "values"], "readwrite", STRICT);
-      const [records, values] = [
-        transaction.objectStore("records"),
-        transaction.objectStore("values"),
-      ];
-      const write = async () => {
-        const stored = await records.index("id").get(id);
-        if (stage >= (stored?.stage ?? 0)) await records.put({ ...stored, id, stage, text });
-        if (nextNonce > BigInt((await values.get(NEXT_NONCE_VALUE)) ?? 0)) {
-          await values.put(nextNonce.toString(), NEXT_NONCE_VALUE);
-        }
-      };
-      await Promise.all([write(), transaction.done]);
-    },
-    async listUnfinished() {
-      const stages = IDBKeyRange.upperBound(FINAL_STAGE, true);
-      const records = await database.getAllFromIndex("records", "stage", stages);
-      return records
-        .sort((left, right) => (left.position ?? 0) - (right.position ?? 0))
-        .map((it) => it.text);
-    },
-    async listRecords(beforeId, limit) {
-      const records = database.transaction("records").store;
-      const end = beforeId === undefined ? Infinity : await records.index("id").getKey(beforeId);
-      const texts = [];
-      let cursor = await records.openCursor(IDBKeyRange.upperBound(end ?? 0, true), "prev");
-      for (; cursor && texts.length < limit; cursor = await cursor.continue()) {
-        texts.push(cursor.value.text);
-      }
-      return texts;
-    },
-    loadNextNonce: async () => BigInt((await database.get("values", NEXT_NONCE_VALUE)) ?? 0),
-    loadValue: (name) => database.get("values", name),
-    async saveValue(name, value) {
-      const transaction = database.transaction("values", "readwrite", STRICT);
-      await Promise.all([transaction.store.put(value, name), transaction.done]);
-    },
-    close: () =>
-      new Promise((resolve) => {
-        database.close();
-        resolve();
+    loadRecord: (id) =>
+      useDatabase(async (database) => (await database.getFromIndex("records", "id", id))?.text),
+    saveRecord: (id, stage, nextNonce, text) =>
+      useDatabase(async (database) => {
+        const transaction = database.transaction(["records", "values"], "readwrite", STRICT);
+        const [records, values] = [
+          transaction.objectStore("records"),
+          transaction.objectStore("values"),
+        ];
+        const write = async () => {
+          const stored = await records.index("id").get(id);
+          if (stage >= (stored?.stage ?? 0)) await records.put({ ...stored, id, stage, text });
+          if (nextNonce > BigInt((await values.get(NEXT_NONCE_VALUE)) ?? 0)) {
+            await values.put(nextNonce.toString(), NEXT_NONCE_VALUE);
+          }
+        };
+        await Promise.all([write(), transaction.done]);
       }),
+    listUnfinished: () =>
+      useDatabase(async (database) => {
+        const stages = IDBKeyRange.upperBound(FINAL_STAGE, true);
+        const records = await database.getAllFromIndex("records", "stage", stages);
+        return records
+          .sort((left, right) => (left.position ?? 0) - (right.position ?? 0))
+          .map((it) => it.text);
+      }),
+    listRecords: (beforeId, limit) =>
+      useDatabase(async (database) => {
+        const records = database.transaction("records").store;
+        const end = beforeId === undefined ? Infinity : await records.index("id").getKey(beforeId);
+        const texts = [];
+        let cursor = await records.openCursor(IDBKeyRange.upperBound(end ?? 0, true), "prev");
+        for (; cursor && texts.length < limit; cursor = await cursor.continue()) {
+          texts.push(cursor.value.text);
+        }
+        return texts;
+      }),
+    loadNextNonce: () =>
+      useDatabase(async (database) =>
+        BigInt((await database.get("values", NEXT_NONCE_VALUE)) ?? 0),
+      ),
+    loadValue: (name) => useDatabase((database) => database.get("values", name)),
+    saveValue: (name, value) =>
+      useDatabase(async (database) => {
+        const transaction = database.transaction("values", "readwrite", STRICT);
+        await Promise.all([transaction.store.put(value, name), transaction.done]);
+      }),
+    close() {
+      isClosed = true;
+      return closeConnection(connection);
+    },
   };
+}
+
+function connectDatabase(storeName: string): Promise<IDBPDatabase<Schema>> {
+  return openDB<Schema>(storeName, 1, {
+    upgrade(database) {
+      const records = database.createObjectStore("records", {
+        keyPath: "position",
+        autoIncrement: true,
+      });
+      records.createIndex("id", "id", { unique: true });
+      records.createIndex("stage", "stage");
+      database.createObjectStore("values");
+    },
+  });
+}
+
+/** The connection's running transactions still finish. */
+async function closeConnection(connection: Promise<IDBPDatabase<Schema>>): Promise<void> {
+  (await connection.catch(() => undefined))?.close();
 }

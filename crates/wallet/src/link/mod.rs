@@ -5,16 +5,17 @@
 //! executes exactly one of them, and neither needs a store.
 
 mod code;
+mod funding;
 
 use futures::future::try_join_all;
 use tovana_client::{ClientError, IdempotencyKey};
 use tovana_keys::Keys;
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Action, Address, Amount, PaymentIdentity, Receipt};
+use tovana_protocol::{Address, Amount, PaymentIdentity, Receipt};
 
 pub use self::code::Link;
 use crate::call::{CONCURRENT_READ_COUNT, Call};
-use crate::chain::{build_transfer, read_terms};
+use crate::chain::build_transfer;
 use crate::identifier::LINK_PREFIX;
 use crate::pipeline::BatchEnd;
 use crate::{
@@ -135,11 +136,7 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
                 result => result?,
             };
             end = end.saturating_sub(page.len() as u64);
-            links.extend(page.iter().flatten().filter_map(|executed| {
-                let Action::Pay(payment) = &executed.signed.action else { return None };
-                let key = IdempotencyKey(payment.identity.get_chain_link()?.0);
-                self.derive_funded_link(key, &read_terms(&executed.signed.action)?)
-            }));
+            links.extend(page.iter().flatten().filter_map(|it| self.derive_executed_link(it)));
         }
         let mut statuses = Vec::new();
         for chunk in links.chunks(CONCURRENT_READ_COUNT) {
