@@ -177,7 +177,7 @@ test("collecting races cancelling, and exactly one wins", async ({ devnet, openP
   await relativePhone.tap("Collect");
   await relativePhone.expectTitle(/^(Collected|Cancelled)$/);
   const isCollected = (await relativePhone.page.getByRole("heading").innerText()) === "Collected";
-  await senderPhone.expectTitle(isCollected ? "Collected" : "Cancelled");
+  await senderPhone.expectTitle(isCollected ? "Already collected" : "Cancelled");
   await devnet.expectBalance(relative.wallet.address, isCollected ? 80_000n : 0n);
   await devnet.expectBalance(sender.wallet.address, BALANCE - (isCollected ? 80_320n : 220n));
 });

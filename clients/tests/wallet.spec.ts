@@ -19,7 +19,7 @@ test("a wallet is created, backed up, stored encrypted and restored", async ({
   const mnemonic = await phone.writeDownWords();
   const address = deriveAddress(mnemonic);
   await (await devnet.getBank()).sendPayment(address, 12_345n, { idempotencyKey: address });
-  await phone.expectBalance("$12.345");
+  await phone.expectBalance("$12.3450");
   await expect(phone.page.getByText("Back up your wallet")).toBeHidden();
 
   const storage = JSON.stringify(await phone.page.context().storageState({ indexedDB: true }));
@@ -46,8 +46,8 @@ test("a wallet is created, backed up, stored encrypted and restored", async ({
       .map((word, index) => `${index + 1}. ${word}`)
       .join("\n"),
   );
-  await newPhone.expectBalance("$12.345");
-  await expect(newPhone.page.getByRole("listitem")).toContainText("+$12.345");
+  await newPhone.expectBalance("$12.3450");
+  await expect(newPhone.page.getByRole("listitem")).toContainText("+$12.3450");
 });
 
 test("a payment shows its fee first, and names and references stay text", async ({

@@ -1,5 +1,7 @@
 import type { ComponentChildren } from "preact";
+import { TovanaError } from "tovana";
 import { describeError } from "../text/errors";
+import { formatAmount } from "../text/format";
 import { text } from "../text/language";
 
 export function Notice({ children }: { children: ComponentChildren }) {
@@ -13,10 +15,14 @@ export function Notice({ children }: { children: ComponentChildren }) {
 export function ErrorNotice({ error, children }: { error: unknown; children?: ComponentChildren }) {
   if (error === undefined) return null;
   const { message, detail } = describeError(error);
+  const validAmount = error instanceof TovanaError ? error.validAmount : undefined;
   return (
     <div class="notice error">
       <p role="alert">
-        {message} {children}
+        {validAmount === undefined
+          ? message
+          : text.value.depositTooSmall(formatAmount(validAmount))}{" "}
+        {children}
       </p>
       {detail && (
         <details>

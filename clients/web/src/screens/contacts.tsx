@@ -6,7 +6,7 @@ import { useAction } from "../components/hooks";
 import { Item } from "../components/lists";
 import { ErrorNotice } from "../components/notices";
 import { Screen } from "../components/screen";
-import { contacts, findContactName, saveContact } from "../state/contacts";
+import { contacts, findContactName, loadContacts, saveContact } from "../state/contacts";
 import { findRoute, replaceRoute } from "../state/router";
 import { InputError, parseInput } from "../text/errors";
 import { text } from "../text/language";
@@ -23,6 +23,10 @@ export function ContactsScreen({ initialAddress }: { initialAddress: string }) {
     const { recipient } = parseInput("invalidCode", () =>
       parsePaymentRequest(findRoute(getField("address")) ?? ""),
     );
+    // Another tab may have added the address.
+    await loadContacts();
+    if (recipient !== initialAddress && findContactName(recipient) !== undefined)
+      throw new InputError("contactExists");
     await saveContact(recipient, name);
     if (storedName !== undefined && recipient !== initialAddress) await saveContact(initialAddress);
     savedCount.value += 1;

@@ -15,6 +15,7 @@ import { useQuery } from "../components/hooks";
 import { Item } from "../components/lists";
 import { Notice } from "../components/notices";
 import { Screen } from "../components/screen";
+import type { ProvedBalance } from "../state/account";
 import { readRemainder } from "../state/move";
 import { getSession } from "../state/session";
 import { formatAmount, formatTime } from "../text/format";
@@ -26,7 +27,7 @@ const RECENT_ENTRY_COUNT = 5;
 const POLL_INTERVAL_MS = 30_000;
 
 export function HomeScreen() {
-  const { secrets, payments, account } = getSession();
+  const { secrets, payments } = getSession();
   const labels = text.value;
   const remainder = useQuery(
     () => readRemainder(false),
@@ -48,8 +49,7 @@ export function HomeScreen() {
   );
   return (
     <Screen title="Tovana" back={false} action={settings}>
-      <Balance />
-      <BaseCoinsNotice />
+      <Funds />
       <nav class="actions">
         {actions.map(([name, Icon, label]) => (
           <a key={name} href={`#/${name}`}>
@@ -93,39 +93,44 @@ export function HomeScreen() {
       </ul>
       <div class="section-heading">
         <h2>{labels.history}</h2>
-        {!!account.history.value?.entries.length && <a href="#/history">{labels.seeAll}</a>}
+        <a href="#/history">{labels.seeAll}</a>
       </div>
       <EntryList limit={RECENT_ENTRY_COUNT} />
     </Screen>
   );
 }
 
-/** A withdrawal to the wallet's own address would otherwise seem to have vanished. */
-function BaseCoinsNotice() {
-  const { wallet, payments } = getSession();
+/** Without the base coins, a withdrawal to the wallet's own address would seem to have vanished. */
+function Funds() {
+  const { wallet, account } = getSession();
   const readCoins = (signal: AbortSignal) => wallet.getBaseBalance({ signal });
   const amount = useQuery(readCoins, () => true, POLL_INTERVAL_MS).value?.confirmed;
-  if (!amount || payments.hasOpenPayment()) return null;
+  const showsCoins = !!amount && account.status.value !== "checking";
+  // An exit may have turned the last verified balance into these coins.
+  const isDoubtful = showsCoins && account.status.value !== "current";
   return (
-    <a class="button plain" href="#/deposit">
-      {text.value.hasBaseCoins(formatAmount(amount))}
-    </a>
+    <>
+      <Balance proved={isDoubtful ? undefined : account.proved.value} />
+      {showsCoins && (
+        <a class="button plain" href="#/deposit">
+          {text.value.hasBaseCoins(formatAmount(amount))}
+        </a>
+      )}
+    </>
   );
 }
 
-function Balance() {
-  const { proved, status } = getSession().account;
+function Balance({ proved }: { proved: ProvedBalance | undefined }) {
+  const { status } = getSession().account;
   const labels = text.value;
   const isCurrent = status.value === "current";
-  const lastCheck = proved.value
-    ? labels.lastVerified(formatTime(proved.value.timeMs))
-    : labels.notVerified;
+  const lastCheck = proved ? labels.lastVerified(formatTime(proved.timeMs)) : labels.notVerified;
   return (
     <>
       <section class="balance" aria-label={labels.balance}>
         <span>{labels.balance}</span>
         <p class="figure" aria-live="polite">
-          {proved.value ? formatAmount(proved.value.balance) : "—"}
+          {proved ? formatAmount(proved.balance) : "—"}
         </p>
         <small>
           {isCurrent ? (

@@ -2,7 +2,7 @@
 
 import { useSignal } from "@preact/signals";
 import { Check, X } from "lucide-preact";
-import { formatLinkUrl, type LinkResult, type LinkStatus, parseLink, TovanaError } from "tovana";
+import { formatLinkUrl, type LinkStatus, parseLink, TovanaError } from "tovana";
 import { useAction, useQuery } from "../components/hooks";
 import { LanguageSelect } from "../components/language-select";
 import { ErrorNotice, Notice, Spinner } from "../components/notices";
@@ -25,7 +25,7 @@ export function LinkScreen({ link }: { link: string }) {
   const wallet = session.value?.wallet;
   const [labels, action] = [text.value, useAction()];
   const view = useSignal<"summary" | "agent" | "create" | "exit">("summary");
-  const result = useSignal<LinkResult | undefined>(undefined);
+  const result = useSignal<LinkStatus | undefined>(undefined);
   /** Whether this screen has tried to collect, so that a collection by this wallet is its own. */
   const hasTried = useSignal(false);
   const readLink = async (signal: AbortSignal) => {
@@ -34,15 +34,19 @@ export function LinkScreen({ link }: { link: string }) {
     return (wallet ?? client).readLink(link, { signal });
   };
   const query = useQuery(readLink, canChange);
-  const status = result.value?.status ?? query.value;
+  const status = result.value ?? query.value;
   const spendLink = async (isCancelling: boolean) => {
     const { wallet, account } = getSession();
     const isFirstAttempt = !hasTried.value;
     hasTried.value = true;
-    const outcome = await (isCancelling ? wallet.cancelLink(link) : wallet.collectLink(link));
-    if (outcome.state === "open" && outcome.error) throw new TovanaError(outcome.error);
-    if (isFirstAttempt && outcome.isRepeat) hasTried.value = false;
-    result.value = outcome;
+    try {
+      const outcome = await (isCancelling ? wallet.cancelLink(link) : wallet.collectLink(link));
+      if (isFirstAttempt && outcome.isRepeat && !isCancelling) hasTried.value = false;
+      result.value = outcome.status;
+    } catch (error) {
+      if (!(error instanceof TovanaError && error.link) || canChange(error.link)) throw error;
+      result.value = error.link;
+    }
     account.requestRefresh();
   };
   const showSummary = () => (view.value = "summary");
@@ -127,7 +131,9 @@ function EndedLinkScreen({ status, isNew }: { status: LinkStatus; isNew: boolean
   const labels = text.value;
   const isCollector =
     status.state === "collected" && status.recipient === session.value?.wallet.address;
-  const isSuccess = (isCollector && isNew) || (status.isOwn && status.state !== "unfunded");
+  const isCancelledLate = status.isOwn && isNew && status.state === "collected";
+  const isSuccess =
+    (isCollector && isNew) || (status.isOwn && status.state !== "unfunded" && !isCancelledLate);
   const explanations = {
     unfunded: labels.linkUnfunded,
     open: "",
@@ -136,9 +142,11 @@ function EndedLinkScreen({ status, isNew }: { status: LinkStatus; isNew: boolean
       ? isNew
         ? labels.linkInBalance
         : labels.linkCollectedEarlier
-      : labels.linkCollectedByOther,
+      : isCancelledLate
+        ? labels.linkCancelledTooLate
+        : labels.linkCollectedByOther,
   };
-  const isLate = status.state === "collected" && !isSuccess;
+  const isLate = status.state === "collected" && !(isCollector && isNew);
   return (
     <Screen title={isLate ? labels.alreadyCollected : labels.linkStates[status.state]}>
       <span class={`badge large ${isSuccess ? "paid" : "failed"}`}>

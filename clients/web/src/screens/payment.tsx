@@ -3,7 +3,7 @@
 import { useSignal } from "@preact/signals";
 import { Check, X } from "lucide-preact";
 import { useEffect } from "preact/hooks";
-import { formatLinkUrl, type Progress } from "tovana";
+import { formatLinkUrl, type Progress, type StoredRow } from "tovana";
 import { useQuery } from "../components/hooks";
 import { Details } from "../components/lists";
 import { ErrorNotice, Notice, Spinner } from "../components/notices";
@@ -11,19 +11,21 @@ import { Screen } from "../components/screen";
 import { SharedCode } from "../components/sharing";
 import { formatParty } from "../state/contacts";
 import { network } from "../state/network";
-import { findLinkAmount, sumAmounts, type TrackedPayment } from "../state/payments";
+import { sumAmounts, type TrackedPayment } from "../state/payments";
 import { getWalletUrl, replaceRoute } from "../state/router";
 import { getSession, storeLinkExit } from "../state/session";
-import { InputError } from "../text/errors";
+import { getErrorCode, InputError } from "../text/errors";
 import { formatAmount } from "../text/format";
 import { text } from "../text/language";
 import { ReceiptButton } from "./history";
+import { OpenLinksNotice } from "./open-links";
 
-/** The index of the step that each event begins. */
-const STEP_INDEXES: Partial<Record<Progress["event"], number>> = {
+/** The index of the step that each event or stored state begins. */
+const STEP_INDEXES: Partial<Record<Progress["event"] | StoredRow["state"], number>> = {
   signed: 1,
   broadcast: 1,
   acknowledged: 2,
+  debited: 2,
   posted: 2,
   paid: 3,
   confirmed: 3,
@@ -63,6 +65,9 @@ export function PaymentScreen({ paymentKey }: { paymentKey: string }) {
   return (
     <Screen title={status}>
       {payment.isRepeated && <Notice>{labels.repeatedPayment}</Notice>}
+      {payment.isCancelling && result?.state === "paid" && (
+        <Notice>{labels.cancelledTooLate}</Notice>
+      )}
       {result && !result.link && (
         <span class={`badge large ${result.state}`}>
           {result.state === "paid" ? <Check /> : <X />}
@@ -89,6 +94,7 @@ export function PaymentScreen({ paymentKey }: { paymentKey: string }) {
               ]}
             />
           )}
+          {kind === "exit" && <OpenLinksNotice />}
           <a class="button" href="#/">
             {labels.done}
           </a>
@@ -109,10 +115,9 @@ export function PaymentScreen({ paymentKey }: { paymentKey: string }) {
 }
 
 export function describePayment(payment: TrackedPayment) {
-  const { kind, rows, result } = payment;
+  const { kind, rows, result, linkAmount } = payment;
   const labels = text.value;
-  const linkAmount = kind === "transfer" ? findLinkAmount(rows[0]?.reference) : undefined;
-  const isLink = linkAmount !== undefined;
+  const isLink = linkAmount !== null;
   let status = payment.isCancelling ? labels.cancelling : labels.inProgress;
   if (result)
     status = result.state === "failed" ? labels.notPaid : labels.paid[isLink ? "link" : kind];
@@ -125,8 +130,14 @@ export function describePayment(payment: TrackedPayment) {
   return { title, amount: formatAmount(linkAmount ?? sumAmounts(payment)), status, isLink };
 }
 
-function Steps({ payment: { kind, events } }: { payment: TrackedPayment }) {
+function Steps({ payment: { key, kind, events } }: { payment: TrackedPayment }) {
   const labels = text.value;
+  // A resumed payment does not repeat the events of the steps that it has passed.
+  const readStoredState = async () => {
+    const stored = await getSession().wallet.listUnfinishedOperations();
+    return stored.find((it) => it.idempotencyKey === key)?.rows[0]?.state ?? "stored";
+  };
+  const storedState = useQuery(readStoredState, () => true).value;
   const hasEvent = (name: Progress["event"]) => events.some((it) => it.event === name);
   const isExit = kind === "exit" || hasEvent("escalating");
   const isWithdrawal = kind === "exit" || kind === "withdrawal";
@@ -140,7 +151,8 @@ function Steps({ payment: { kind, events } }: { payment: TrackedPayment }) {
       network.value?.confirmationCount ?? 0,
     ),
   ];
-  const current = Math.max(0, ...events.map((it) => STEP_INDEXES[it.event] ?? 0));
+  const passed = [storedState ?? "stored", ...events.map((it) => it.event)];
+  const current = storedState && Math.max(...passed.map((name) => STEP_INDEXES[name] ?? 0));
   return (
     <>
       <ol class="steps" aria-live="polite">
@@ -149,7 +161,7 @@ function Steps({ payment: { kind, events } }: { payment: TrackedPayment }) {
             step && (
               <li
                 key={index}
-                class={index < current ? "finished" : ""}
+                class={index < (current ?? 0) ? "finished" : ""}
                 aria-current={index === current && "step"}
               >
                 {step}
@@ -181,11 +193,19 @@ function OpenActions({
     kind === "deposit" || kind === "base_payment"
       ? labels.cancelBaseHint
       : labels.cancelHint(formatAmount(network.value?.maxCancellationFee ?? 0n));
+  const lacksCancellationFee =
+    isCancelling && kind === "transfer" && getErrorCode(error) === "insufficient_balance";
   return (
     <>
-      <ErrorNotice error={error}>
-        {isRunning ? labels.stillOpenRetrying : labels.stillOpen}
-      </ErrorNotice>
+      {lacksCancellationFee ? (
+        <Notice>
+          {labels.cancellationNeedsFee(formatAmount(network.value?.maxCancellationFee ?? 0n))}
+        </Notice>
+      ) : (
+        <ErrorNotice error={error}>
+          {isRunning ? labels.stillOpenRetrying : labels.stillOpen}
+        </ErrorNotice>
+      )}
       {!isRunning && <button onClick={() => payments.retryPayment(key)}>{labels.tryAgain}</button>}
       {!isRunning && exitingLink !== undefined && (
         // Another holder may have emptied the link. Opening it again can repeat the exit.

@@ -5,7 +5,7 @@ import { deriveAddress, loadModule, normalizeMnemonic } from "tovana";
 import { Checkbox, Field, Form, type GetField } from "../components/form";
 import { LanguageSelect } from "../components/language-select";
 import { Screen } from "../components/screen";
-import { findStoredAddress, MIN_PASSWORD_LENGTH } from "../state/keystore";
+import { findStoredAddress, hasUnrecoverableSecrets, MIN_PASSWORD_LENGTH } from "../state/keystore";
 import { isRequest, replaceRoute, route } from "../state/router";
 import { createWallet, unlockWallet } from "../state/session";
 import { InputError, parseInput } from "../text/errors";
@@ -47,14 +47,16 @@ export function CreateScreen({ back, keepsRoute }: { back?: () => void; keepsRou
 }
 
 export function RestoreScreen() {
-  const hasOtherWallet = useSignal(false);
+  /** What the restore would remove from this phone. */
+  const loss = useSignal<"otherWallet" | "oldKeys" | undefined>(undefined);
   const restore = async (getField: GetField) => {
     await loadModule();
     const mnemonic = parseInput("invalidWords", () => normalizeMnemonic(getField("words")));
     const [password, replacedAddress] = [getNewPassword(getField), await findStoredAddress()];
-    hasOtherWallet.value =
-      replacedAddress !== undefined && replacedAddress !== deriveAddress(mnemonic);
-    if (hasOtherWallet.value && !getField("replaces")) throw new InputError("otherWallet");
+    if (replacedAddress === undefined) loss.value = undefined;
+    else if (replacedAddress !== deriveAddress(mnemonic)) loss.value = "otherWallet";
+    else loss.value = (await hasUnrecoverableSecrets(mnemonic)) ? "oldKeys" : undefined;
+    if (loss.value && !getField(loss.value)) throw new InputError(loss.value);
     await createWallet(password, { mnemonic, replacedAddress });
     replaceRoute("/");
   };
@@ -68,7 +70,9 @@ export function RestoreScreen() {
           hint={text.value.restoreHint}
         />
         <NewPasswordFields />
-        {hasOtherWallet.value && <Checkbox name="replaces" label={text.value.replaceWallet} />}
+        {loss.value && (
+          <Checkbox key={loss.value} name={loss.value} label={text.value.confirmLoss[loss.value]} />
+        )}
       </Form>
     </Screen>
   );

@@ -9,6 +9,7 @@ import { InputError } from "../text/errors";
 import { parseAmount } from "../text/format";
 import { text } from "../text/language";
 import { BaseCoins } from "./deposit";
+import { OpenLinksNotice } from "./open-links";
 import { formatAvailable } from "./send";
 
 export function WithdrawScreen({ kind }: { kind: "withdrawal" | "exit" | "base_payment" }) {
@@ -34,6 +35,7 @@ export function WithdrawScreen({ kind }: { kind: "withdrawal" | "exit" | "base_p
         label={labels.everything}
         onChange={(isChecked) => (isWhole.value = isChecked)}
       />
+      {isWhole.value && !spendsCoins && <OpenLinksNotice />}
       <Field
         name="destination"
         kind="code"

@@ -1,11 +1,18 @@
-/** The mnemonics, under AES-256-GCM with a key that PBKDF2 derives from the user's password. */
+/**
+ * The mnemonics, under AES-256-GCM with a key that PBKDF2 derives from the user's password.
+ * A second copy has a key from the current mnemonic, so that a forgotten password loses no other.
+ */
 
 import { signal } from "@preact/signals";
 import { InputError } from "../text/errors";
-import { loadValue, saveValue } from "./storage";
+import { NETWORK_VALUE_NAMES } from "./network";
+import { listValueNames, loadValue, saveValue } from "./storage";
 
 const KEYSTORE = "keystore";
 const ITERATION_COUNT = 600_000;
+const RECOVERY_KEY_DOMAIN = "tovana web wallet keystore recovery";
+/** The tag and the JSON around the mnemonic take less than this, and any other secret takes more. */
+const MAX_OVERHEAD_BYTES = 160;
 export const MIN_PASSWORD_LENGTH = 8;
 
 export interface Secrets {
@@ -25,13 +32,18 @@ export interface LinkExit {
   amount: string;
 }
 
-interface Keystore {
+interface Encrypted {
+  nonce: Uint8Array<ArrayBuffer>;
+  ciphertext: ArrayBuffer;
+}
+
+interface Keystore extends Encrypted {
   version: 1;
   address: string;
   salt: Uint8Array<ArrayBuffer>;
   iterationCount: number;
-  nonce: Uint8Array<ArrayBuffer>;
-  ciphertext: ArrayBuffer;
+  /** The same secrets under the current mnemonic. Earlier releases did not write it. */
+  recovery?: Encrypted;
 }
 
 export interface UnlockedKeystore {
@@ -46,7 +58,17 @@ export async function findStoredAddress(): Promise<string | undefined> {
   return (await loadValue<Keystore>(KEYSTORE))?.address;
 }
 
-/** Replaces only a keystore of `replacedAddress`, so that a second tab cannot erase the first's. */
+/** Whether the stored keystore of `mnemonic` has other secrets, which only its password opens. */
+export async function hasUnrecoverableSecrets(mnemonic: string): Promise<boolean> {
+  const keystore = await loadKeystore();
+  const hasOthers = keystore.ciphertext.byteLength > mnemonic.length + MAX_OVERHEAD_BYTES;
+  return hasOthers && !(await recoverSecrets(keystore, mnemonic));
+}
+
+/**
+ * Replaces only a keystore of `replacedAddress`, so that a second tab cannot erase the first's. One
+ * of the same mnemonic keeps its other secrets, and any other is removed with its wallet's data.
+ */
 export async function createKeystore(
   password: string,
   secrets: Secrets,
@@ -60,17 +82,34 @@ export async function createKeystore(
     iterationCount: ITERATION_COUNT,
   } as const;
   const key = await deriveKey(password, header);
-  await navigator.locks.request(KEYSTORE, async () => {
-    if ((await findStoredAddress()) !== replacedAddress) throw new InputError("walletExists");
-    await saveValue(KEYSTORE, { ...header, ...(await encryptSecrets(key, secrets)) });
+  return await navigator.locks.request(KEYSTORE, async () => {
+    const replaced = await loadValue<Keystore>(KEYSTORE);
+    if (replaced?.address !== replacedAddress) throw new InputError("walletExists");
+    const recovered = replaced && (await recoverSecrets(replaced, secrets.mnemonic));
+    const merged = { ...secrets, ...recovered, isBackedUp: secrets.isBackedUp };
+    const oldNames = replacedAddress === address ? [] : await listValueNames();
+    await saveValue(
+      KEYSTORE,
+      { ...header, ...(await encryptCopies(key, merged)) },
+      oldNames.filter((name) => !NETWORK_VALUE_NAMES.includes(name)),
+    );
+    return { key, secrets: merged };
   });
-  return { key, secrets };
 }
 
 export async function unlockKeystore(password: string): Promise<UnlockedKeystore> {
   const keystore = await loadKeystore();
   const key = await deriveKey(password, keystore);
-  return { key, secrets: await decryptSecrets(key, keystore) };
+  const secrets = await decryptSecrets(key, keystore);
+  if (
+    JSON.stringify(await recoverSecrets(keystore, secrets.mnemonic)) !== JSON.stringify(secrets)
+  ) {
+    // A full disk must not keep the user out.
+    await updateKeystore(key, (stored) => stored).catch((error: unknown) =>
+      console.warn("cannot store the keystore's second copy", error),
+    );
+  }
+  return { key, secrets };
 }
 
 /** Applies `change` to the stored secrets, which another tab may have changed. */
@@ -82,7 +121,7 @@ export async function updateKeystore(
   return await navigator.locks.request(KEYSTORE, async () => {
     const keystore = await loadKeystore();
     const secrets = change(await decryptSecrets(key, keystore));
-    const encrypted = await encryptSecrets(key, secrets);
+    const encrypted = await encryptCopies(key, secrets);
     await saveValue(KEYSTORE, { ...keystore, address: address ?? keystore.address, ...encrypted });
     return secrets;
   });
@@ -108,7 +147,34 @@ async function deriveKey(
   );
 }
 
-async function encryptSecrets(key: CryptoKey, secrets: Secrets) {
+/** A mnemonic has 256 random bits, so it needs no slow derivation. */
+async function deriveRecoveryKey(mnemonic: string): Promise<CryptoKey> {
+  const encoder = new TextEncoder();
+  const info = encoder.encode(RECOVERY_KEY_DOMAIN);
+  return crypto.subtle.deriveKey(
+    { name: "HKDF", hash: "SHA-256", salt: new Uint8Array(), info },
+    await crypto.subtle.importKey("raw", encoder.encode(mnemonic), "HKDF", false, ["deriveKey"]),
+    { name: "AES-GCM", length: 256 },
+    false,
+    ["encrypt", "decrypt"],
+  );
+}
+
+/** Returns `undefined` unless the keystore has a second copy under `mnemonic`. */
+async function recoverSecrets(
+  { recovery }: Keystore,
+  mnemonic: string,
+): Promise<Secrets | undefined> {
+  const key = await deriveRecoveryKey(mnemonic);
+  return recovery && decryptSecrets(key, recovery).catch(() => undefined);
+}
+
+async function encryptCopies(key: CryptoKey, secrets: Secrets) {
+  const recovery = await encryptSecrets(await deriveRecoveryKey(secrets.mnemonic), secrets);
+  return { ...(await encryptSecrets(key, secrets)), recovery };
+}
+
+async function encryptSecrets(key: CryptoKey, secrets: Secrets): Promise<Encrypted> {
   const [nonce, bytes] = [generateBytes(12), new TextEncoder().encode(JSON.stringify(secrets))];
   return {
     nonce,
@@ -116,7 +182,7 @@ async function encryptSecrets(key: CryptoKey, secrets: Secrets) {
   };
 }
 
-async function decryptSecrets(key: CryptoKey, { nonce, ciphertext }: Keystore): Promise<Secrets> {
+async function decryptSecrets(key: CryptoKey, { nonce, ciphertext }: Encrypted): Promise<Secrets> {
   const bytes = await crypto.subtle
     .decrypt({ name: "AES-GCM", iv: nonce }, key, ciphertext)
     .catch(() => {

@@ -1,7 +1,7 @@
 /** Moves all that the retired keys hold to the wallet's current key. Each step is safe to repeat. */
 
 import { type LinkStatus, type Operation, type Plan, TovanaError, Wallet } from "tovana";
-import { isTransient } from "../text/errors";
+import { getErrorCode, isTransient } from "../text/errors";
 import { getSession, updateSecrets } from "./session";
 
 const RETRY_DELAY_MS = 1_000;
@@ -64,8 +64,9 @@ async function moveFunds(retired: Wallet): Promise<void> {
   }
   // Whoever has the retired key can derive its links.
   for (const { link } of await listOpenLinks(retired)) {
-    const { state, error } = await retired.cancelLink(link);
-    if (state === "open" && error) throw new TovanaError(error);
+    await retired.cancelLink(link).catch((error: unknown) => {
+      if (getErrorCode(error) !== "collected") throw error;
+    });
   }
   for (const kind of ["transfer", "base_payment"] as const) {
     const operation = await (await prepareSweep(retired, kind))?.execute();

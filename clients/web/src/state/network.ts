@@ -6,6 +6,8 @@ import { loadValue, saveValue } from "./storage";
 
 const NETWORK_VALUE = "network";
 const CACHE_VALUE = "client-cache";
+/** The stored values that belong to no wallet. */
+export const NETWORK_VALUE_NAMES = [NETWORK_VALUE, CACHE_VALUE];
 
 export const network = signal<NetworkDescription>();
 export const startError = signal<unknown>();

@@ -17,10 +17,10 @@ import { waitForWakeup } from "./wakeup";
 
 const RETRY_DELAY_MS = 3_000;
 const RECENT_OPERATION_COUNT = 50;
-/** The engine gives each transfer that funds a link this reference, followed by the link's amount. */
-const LINK_REFERENCE = "payment link of ";
+/** The history finds the payments that no statement has among this many stored ones. */
+export const LISTED_OPERATION_COUNT = 1_000;
 
-export type PaymentTerms = Pick<StoredOperation, "kind" | "rows">;
+export type PaymentTerms = Pick<Plan, "kind" | "rows" | "linkAmount">;
 
 export interface TrackedPayment extends PaymentTerms {
   key: string;
@@ -70,10 +70,12 @@ export class PaymentTracker {
 
   /** Tracks the stored payment `key`, and returns whether there is one. */
   async openPayment(key: string, isRepeated = false): Promise<boolean> {
-    const stored = [
-      ...(await this.wallet.listUnfinishedOperations()),
-      ...(await this.listRecent()),
-    ];
+    const stored = this.findPayment(key)
+      ? []
+      : [
+          ...(await this.wallet.listUnfinishedOperations()),
+          ...(await this.wallet.listOperations({ limit: LISTED_OPERATION_COUNT })),
+        ];
     stored.filter((it) => it.idempotencyKey === key).forEach((it) => this.#resumeStored(it));
     if (isRepeated) this.#update(key, { isRepeated });
     return this.findPayment(key) !== undefined;
@@ -102,7 +104,7 @@ export class PaymentTracker {
   followLinkExit({ link, amount }: LinkExit): string {
     const key = `link-exit-${parseLink(link).address}`;
     const rows = [{ payee: this.wallet.baseAddress, amount: BigInt(amount), reference: "" }];
-    this.#add(key, { kind: "exit", rows });
+    this.#add(key, { kind: "exit", rows, linkAmount: null });
     this.#update(key, { exitingLink: link });
     this.retryPayment(key);
     return key;
@@ -167,6 +169,7 @@ export class PaymentTracker {
     const key = stored.idempotencyKey;
     if (this.findPayment(key)) return;
     this.#add(key, stored);
+    this.#update(key, { isCancelling: stored.isCancelling && !stored.isFinished });
     void this.#follow(key);
   }
 
@@ -203,10 +206,10 @@ export class PaymentTracker {
     }
   }
 
-  #add(key: string, { kind, rows }: PaymentTerms): void {
+  #add(key: string, { kind, rows, linkAmount }: PaymentTerms): void {
     const flags = { isRunning: true, isCancelling: false, isRepeated: false, isSeen: false };
     const others = this.payments.value.filter((payment) => payment.key !== key);
-    this.payments.value = [...others, { key, kind, rows, events: [], ...flags }];
+    this.payments.value = [...others, { key, kind, rows, linkAmount, events: [], ...flags }];
   }
 
   #update(key: string, change: Partial<TrackedPayment>): void {
@@ -216,19 +219,13 @@ export class PaymentTracker {
   }
 }
 
-/** Returns what the collector receives, if `reference` is that of a link's funding. */
-export function findLinkAmount(reference = ""): bigint | undefined {
-  const digits = reference.startsWith(LINK_REFERENCE) ? reference.slice(LINK_REFERENCE.length) : "";
-  return /^\d+$/.test(digits) ? BigInt(digits) : undefined;
-}
-
 export function sumAmounts({ rows }: PaymentTerms): bigint {
   return rows.reduce((sum, row) => sum + row.amount, 0n);
 }
 
 /** Each link has a payee of its own, so two links are equal if their amounts are. */
 export function hasEqualTerms(left: PaymentTerms, right: PaymentTerms): boolean {
-  const getPayee = ({ rows: [row] }: PaymentTerms) => findLinkAmount(row?.reference) ?? row?.payee;
+  const getPayee = ({ rows: [row], linkAmount }: PaymentTerms) => linkAmount ?? row?.payee;
   return (
     left.kind === right.kind &&
     getPayee(left) === getPayee(right) &&

@@ -70,6 +70,7 @@ export async function createWallet(
   keyChanges.postMessage(null);
   // Without it, a browser may delete the keystore when its disk is full.
   void navigator.storage.persist();
+  await loadContacts();
   await openSession(keystore);
 }
 

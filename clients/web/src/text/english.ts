@@ -34,8 +34,12 @@ export const english = {
   repeatPassword: "Repeat the password",
   passwordHint: "At least 8 characters. A few unrelated words work well.",
   restoreHint: "The 24 words that you wrote down, in order.",
-  replaceWallet:
-    "Remove the other wallet from this phone. Without its recovery words, its money is lost.",
+  confirmLoss: {
+    otherWallet:
+      "Remove the other wallet from this phone. Without its recovery words, its money is lost.",
+    oldKeys:
+      "Remove them from this phone. Without your old recovery words or the links, their money is lost.",
+  },
   welcomeBack: "Welcome back",
   unlock: "Unlock",
   forgotPassword: "I forgot my password",
@@ -147,6 +151,9 @@ export const english = {
   repeatedPayment: "You had already started this payment. It was not made twice.",
   stillOpen: "This payment may still go through, so do not send it in another way.",
   stillOpenRetrying: "The wallet keeps trying, and pays only once. Do not send it again.",
+  cancelledTooLate: "The payment went through before it could be cancelled.",
+  cancellationNeedsFee: (fee: string) =>
+    `This phone will not send the payment again. To make that final, the wallet needs a balance of ${fee}.`,
   stopFollowing: "Stop trying",
   cancelPayment: "Cancel this payment",
   confirmCancel: "Yes, cancel it",
@@ -194,6 +201,7 @@ export const english = {
   linkInBalance: "The money is in your balance.",
   linkCollectedEarlier: "You have collected this link before. It pays only once.",
   linkCollectedByOther: "Someone has collected this link.",
+  linkCancelledTooLate: "It was collected before you could cancel it, so the money is not back.",
   linkReturned: "The money is back in your balance.",
   linkCancelledBySender: "The sender has cancelled this link.",
   linkExitHint: "If the network has stopped, you can still take this link's money out.",
@@ -204,6 +212,8 @@ export const english = {
   depositReceiveStep: "1. Receive it on the main network",
   depositMoveStep: "2. Move it into your balance",
   hasBaseCoins: (amount: string) => `You also have ${amount} on the main network (not verified)`,
+  depositTooSmall: (amount: string) =>
+    `This amount cannot be added. The next one that can is ${amount}.`,
   baseCoins: "On the main network",
   unconfirmedCoins: "Still arriving",
   baseCoinsTrust: "As the main network's server reports it, with no proof.",
@@ -214,6 +224,10 @@ export const english = {
   withdrawIntroduction:
     "Move money from your balance to the main network, for example to an exchange.",
   destinationHint: "Leave it empty to keep the money in this wallet, on the main network.",
+  checkingLinks: "Looking for uncollected links…",
+  linksNotChecked: "Your uncollected links are not included, and cannot be listed now.",
+  linksLeftOut: (amount: string) =>
+    `Your uncollected links hold ${amount}, which is not included. Open each link to take its money out.`,
   everything: "Everything",
   exit: "Emergency exit",
   exitHint: "If the network has stopped",
@@ -254,7 +268,12 @@ export const english = {
 
   errors: {
     ambiguousAmount: "Type the amount without a thousands separator.",
+    ambiguousDecimals:
+      "Type the amount without a thousands separator. If you mean three decimals, add a zero at the end.",
+    amountOutOfRange: "The network does not accept this amount.",
     cancelled: "The payment was cancelled.",
+    contactExists: "One of your contacts already has this address.",
+    depositRefused: "The network did not accept this deposit.",
     expired: "The request expired before it was accepted.",
     feeExceedsAmount: "The fee would be more than the amount.",
     insufficientBalance: "You do not have enough for this amount and its fee.",
@@ -268,6 +287,8 @@ export const english = {
     noCodeInPicture: "No QR code was found in this picture.",
     noReceipt: "The network has no receipt for this payment.",
     noteTooLong: "The note is too long.",
+    oldKeys:
+      "This phone also holds an old key or links, which only your forgotten password opens. Confirm that you want to remove them.",
     otherWallet: "This phone has another wallet. Confirm that you want to remove it.",
     passwordsDiffer: "The two passwords differ.",
     refunded: "It was not paid out, and the money is back in your balance.",

@@ -28,7 +28,9 @@ const ERROR_NAMES: Partial<Record<string, ErrorName>> = {
   fee_exceeds_amount: "feeExceedsAmount",
   idempotency_key_reused: "requestPaidOtherwise",
   insufficient_balance: "insufficientBalance",
+  invalid_amount: "amountOutOfRange",
   invalid_argument: "invalidInput",
+  invalid_deposit: "depositRefused",
   refunded: "refunded",
   storage: "storage",
 };

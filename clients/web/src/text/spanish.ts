@@ -31,8 +31,12 @@ export const spanish: Catalog = {
   repeatPassword: "Repite la contraseña",
   passwordHint: "Al menos 8 caracteres. Unas palabras sin relación funcionan bien.",
   restoreHint: "Las 24 palabras que anotaste, en orden.",
-  replaceWallet:
-    "Quitar la otra billetera de este teléfono. Sin sus palabras de recuperación, su dinero se pierde.",
+  confirmLoss: {
+    otherWallet:
+      "Quitar la otra billetera de este teléfono. Sin sus palabras de recuperación, su dinero se pierde.",
+    oldKeys:
+      "Quitarlos de este teléfono. Sin tus palabras anteriores o los enlaces, su dinero se pierde.",
+  },
   welcomeBack: "Hola de nuevo",
   unlock: "Desbloquear",
   forgotPassword: "Olvidé mi contraseña",
@@ -143,6 +147,9 @@ export const spanish: Catalog = {
   repeatedPayment: "Ya habías iniciado este pago. No se hizo dos veces.",
   stillOpen: "Este pago aún puede completarse, así que no lo envíes de otra forma.",
   stillOpenRetrying: "La billetera sigue intentando y paga una sola vez. No lo envíes de nuevo.",
+  cancelledTooLate: "El pago se completó antes de poder cancelarlo.",
+  cancellationNeedsFee: (fee) =>
+    `Este teléfono no volverá a enviar el pago. Para que sea definitivo, la billetera necesita un saldo de ${fee}.`,
   stopFollowing: "Dejar de intentarlo",
   cancelPayment: "Cancelar este pago",
   confirmCancel: "Sí, cancelarlo",
@@ -191,6 +198,7 @@ export const spanish: Catalog = {
   linkInBalance: "El dinero está en tu saldo.",
   linkCollectedEarlier: "Ya cobraste este enlace antes. Solo paga una vez.",
   linkCollectedByOther: "Alguien cobró este enlace.",
+  linkCancelledTooLate: "Se cobró antes de que pudieras cancelarlo, así que el dinero no volvió.",
   linkReturned: "El dinero volvió a tu saldo.",
   linkCancelledBySender: "Quien lo envió canceló este enlace.",
   linkExitHint: "Si la red se detuvo, aún puedes sacar el dinero de este enlace.",
@@ -201,6 +209,7 @@ export const spanish: Catalog = {
   depositReceiveStep: "1. Recíbelo en la red principal",
   depositMoveStep: "2. Pásalo a tu saldo",
   hasBaseCoins: (amount) => `También tienes ${amount} en la red principal (sin verificar)`,
+  depositTooSmall: (amount) => `No se puede agregar este monto. El siguiente posible es ${amount}.`,
   baseCoins: "En la red principal",
   unconfirmedCoins: "En camino",
   baseCoinsTrust: "Según el servidor de la red principal, sin prueba.",
@@ -212,6 +221,10 @@ export const spanish: Catalog = {
   withdrawIntroduction:
     "Pasa dinero de tu saldo a la red principal, por ejemplo a una casa de cambio.",
   destinationHint: "Déjala vacía para conservar el dinero en esta billetera, en la red principal.",
+  checkingLinks: "Buscando enlaces sin cobrar…",
+  linksNotChecked: "Tus enlaces sin cobrar no están incluidos, y ahora no se pueden consultar.",
+  linksLeftOut: (amount) =>
+    `Tus enlaces sin cobrar tienen ${amount}, que no se incluye. Abre cada enlace para sacar su dinero.`,
   everything: "Todo",
   exit: "Salida de emergencia",
   exitHint: "Si la red se detuvo",
@@ -253,7 +266,12 @@ export const spanish: Catalog = {
 
   errors: {
     ambiguousAmount: "Escribe el monto sin separador de miles.",
+    ambiguousDecimals:
+      "Escribe el monto sin separador de miles. Si son tres decimales, agrega un cero al final.",
+    amountOutOfRange: "La red no acepta este monto.",
     cancelled: "El pago se canceló.",
+    contactExists: "Uno de tus contactos ya tiene esta dirección.",
+    depositRefused: "La red no aceptó este depósito.",
     expired: "La solicitud venció antes de ser aceptada.",
     feeExceedsAmount: "La comisión sería mayor que el monto.",
     insufficientBalance: "No tienes suficiente para este monto y su comisión.",
@@ -267,6 +285,8 @@ export const spanish: Catalog = {
     noCodeInPicture: "No se encontró un código QR en esta imagen.",
     noReceipt: "La red no tiene un comprobante de este pago.",
     noteTooLong: "La nota es demasiado larga.",
+    oldKeys:
+      "Este teléfono también guarda una llave anterior o enlaces, que solo abre la contraseña olvidada. Confirma que quieres quitarlos.",
     otherWallet: "Este teléfono tiene otra billetera. Confirma que quieres quitarla.",
     passwordsDiffer: "Las dos contraseñas no coinciden.",
     refunded: "No se pagó, y el dinero volvió a tu saldo.",
