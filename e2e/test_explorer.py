@@ -123,7 +123,7 @@ def test_fees_rows_and_states_agree_with_the_statement(page: Page, devnet: Devne
     submit_search(page, find_entry("exit", 46000)["cause"]["txid"])
     base_address = devnet.run_wallet("address")["base_address"]
     expect(result).to_contain_text(
-        re.compile(f"Forced exit paid.*To{base_address}Amount46,000Fee1,000Payout[0-9a-f]{{64}}")
+        re.compile(f"Forced exit paid.*To{base_address}Amount46,000Fee1,100Payout[0-9a-f]{{64}}")
     )
     expect(result).not_to_contain_text("Output")
     submit_search(page, devnet.run_wallet("address")["address"])
@@ -181,6 +181,8 @@ def test_false_claim_is_followed_to_its_reject(page: Page, tmp_path: Path) -> No
         result.locator(f".claims a[href='#{claim_url.split('#')[1]}']").click()
         devnet.mine_blocks(devnet.network["genesis"]["parameters"]["game_timeout"])
         expect(result).to_contain_text("Claim rejected", timeout=GAME_TIMEOUT_MS)
+        page.goto(game_url)
+        result.locator(f":text('Ended claims') a[href='#{claim_url.split('#')[1]}']").click()
         with pause_operators(devnet):
             expect(page.locator("#connection")).to_have_text("Side ledger stalled")
             page.reload()
@@ -264,7 +266,7 @@ def test_watcher_answers_searches_with_all_operators_stopped(page: Page, devnet:
                     assert process.poll() is None
                     page.wait_for_timeout(200)
                 submit_search(page, posts.pop())
-                terms = f"To{addresses['base_address']}Amount47,000Fee1,000"
-                expect(result).to_contain_text(re.compile(f"Forced exit not executed.*{terms}"))
+                terms = f"To{addresses['base_address']}Amount47,000Payer's fee1,000"
+                expect(result).to_contain_text(re.compile(f"Forced exit waiting for the.*{terms}"))
             finally:
                 process.kill()

@@ -2,6 +2,7 @@
 
 /** @import { Schemas } from "./api.js" */
 /** @import { Content, Tone } from "./dom.js" */
+import { findResource } from "./api.js";
 import {
   createBadge,
   createElement,
@@ -13,6 +14,8 @@ import {
 
 const MAX_DRAWN_DISPUTES = 3;
 const MAX_LINKED_CLAIMS = 20;
+/** A claim tree has this many levels of transactions, each with this many leaves and an anchor. */
+const [FAN_OUT_DEPTH, FAN_OUT_ARITY] = [3, 1024];
 /** A stage belongs to the first phase whose pattern matches its name. */
 const PHASES = [
   { pattern: /heights?$/, title: "Base blocks", question: "Which block is settled wrongly?" },
@@ -104,11 +107,55 @@ function createTitle({ challenge, dismiss, forfeit, disprove }) {
 }
 
 /**
+ * Lists the first transactions that spend the leaves of `txid`, if it is a level of a claim tree.
+ * @param {string} txid
+ */
+async function listLeafSpenders(txid) {
+  /** @type {Schemas["BaseOutput"][]} */
+  const outputs = [];
+  while (outputs.length < FAN_OUT_ARITY) {
+    const parameters = { txid, first_vout: outputs.length };
+    const transaction = await findResource("/v1/base-transactions/{txid}", parameters);
+    if (!transaction || transaction.output_count <= FAN_OUT_ARITY) return [];
+    outputs.push(...transaction.outputs);
+  }
+  return outputs.slice(0, FAN_OUT_ARITY).flatMap((output) => output.spender ?? []);
+}
+
+/**
+ * No route lists a Claim that has ended, so this follows the claimant's tree from its root.
+ * @param {Schemas["OutPoint"]} root
+ */
+async function listTreeClaims({ txid, vout }) {
+  const parent = await findResource("/v1/base-transactions/{txid}", { txid, first_vout: vout });
+  let txids = [parent?.outputs[0]?.spender ?? []].flat();
+  for (let level = 0; level < FAN_OUT_DEPTH; level++) {
+    txids = (await Promise.all(txids.map(listLeafSpenders))).flat().slice(0, MAX_LINKED_CLAIMS);
+  }
+  return txids;
+}
+
+/** @type {Map<string, string[]>} By the txid of a finished game's Challenge. */
+const treeClaims = new Map();
+
+/**
+ * @param {Schemas["Dispute"]} dispute
+ * @param {Schemas["ClaimStatus"][]} claims All open claims.
+ */
+export async function listEndedClaims({ challenge, claim_root, dismiss, forfeit }, claims) {
+  if (!dismiss && !forfeit) return [];
+  const txids = treeClaims.get(challenge.txid) ?? (await listTreeClaims(claim_root));
+  treeClaims.set(challenge.txid, txids);
+  return txids.filter((txid) => claims.every((open) => open.txid !== txid));
+}
+
+/**
  * @param {Schemas["Dispute"]} dispute
  * @param {Schemas["ClaimStatus"][]} claims All open claims.
  * @param {number} tip
+ * @param {string[]} endedTxids The claimant's other claims.
  */
-export function renderDispute(dispute, claims, tip) {
+export function renderDispute(dispute, claims, tip, endedTxids = []) {
   const disputed = claims
     .filter((claim) => claim.claimant === dispute.claimant)
     .sort((a, b) => Number(a.is_true) - Number(b.is_true));
@@ -132,6 +179,7 @@ export function renderDispute(dispute, claims, tip) {
     ),
     disputed.length > 0 &&
       createElement("p.claims", `${formatCount(disputed.length, "open claim")}: `, claimLinks),
+    endedTxids.length > 0 && createElement("p.claims", "Ended claims: ", createLinks(endedTxids)),
     createElement(
       "ol.phases",
       phases,

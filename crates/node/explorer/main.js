@@ -14,7 +14,7 @@ const REFRESH_INTERVAL_MS = 1000;
 
 /** @type {Record<string, (tip: number) => Promise<Content>>} */
 const SECTIONS = {
-  funds: async () => renderFunds(await fetchResource("/v1/totals")),
+  funds: async (tip) => renderFunds(await fetchResource("/v1/totals"), tip),
   settlement: async (tip) => renderSettlement(await fetchResource("/v1/settlement"), tip),
   disputes: async (tip) =>
     renderDisputes(
@@ -23,12 +23,15 @@ const SECTIONS = {
       tip,
     ),
   claims: async (tip) => renderClaims(await fetchResource("/v1/claims"), tip),
-  members: async (tip) =>
-    renderMembers(
+  members: async (tip) => {
+    const { base_height } = await fetchResource("/v1/totals");
+    return renderMembers(
       await fetchResource("/v1/members"),
       await fetchResource("/v1/standing-watchers"),
       tip,
-    ),
+      base_height,
+    );
+  },
 };
 
 /** @param {"query" | "cursor"} name */
@@ -91,11 +94,16 @@ getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = encodeURIComponent(queryInput.value.trim());
 });
-addEventListener("hashchange", () => {
+// A result arrives after the browser would restore the position, so the page does that itself.
+history.scrollRestoration = "manual";
+addEventListener("click", () => history.replaceState({ scrollY }, ""));
+addEventListener("hashchange", async () => {
+  const [hash, position] = [location.hash, history.state?.scrollY];
   queryInput.value = getParameter("query");
   showResult(createElement("p.muted", "Searching…"));
   scrollTo(0, 0);
-  refreshPage();
+  await refreshPage();
+  if (position && hash === location.hash && scrollY === 0) scrollTo(0, position);
 });
 
 while (true) {

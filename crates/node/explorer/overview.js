@@ -1,10 +1,13 @@
 // Throughput, locked funds and settlement.
 
 /** @import { Schemas } from "./api.js" */
+import { isSideLedgerStalled } from "./connection.js";
 import { createBadge, createDefinitions, createElement, formatCount, formatNumber } from "./dom.js";
 
 const MAX_RATE_SAMPLES = 60;
 const MIN_SAMPLE_INTERVAL_MS = 900;
+/** A ledger that advances imports each base block once it is final. */
+const MAX_IMPORT_LAG_BLOCKS = 30;
 const LIABILITIES = /** @type {const} */ ([
   { field: "balances", name: "Balances", tone: "accent" },
   { field: "stakes", name: "Stakes", tone: "violet" },
@@ -66,8 +69,11 @@ export function renderActivity(status, tip) {
   ];
 }
 
-/** @param {Schemas["Totals"]} totals */
-export function renderFunds(totals) {
+/**
+ * @param {Schemas["Totals"]} totals
+ * @param {number} tip
+ */
+export function renderFunds(totals, tip) {
   const locked = BigInt(totals.unspent_vaults);
   const owed = LIABILITIES.reduce((sum, { field }) => sum + BigInt(totals[field]), 0n);
   const scale = Math.max(Number(locked), Number(owed), 1);
@@ -83,6 +89,11 @@ export function renderFunds(totals) {
   else if (owed > locked) badge = createBadge("bad", "Not fully backed");
   return [
     createElement("h2", "Funds ", badge),
+    (isSideLedgerStalled() || tip - totals.base_height > MAX_IMPORT_LAG_BLOCKS) &&
+      createElement(
+        "p.warning",
+        `These figures are from base block ${formatNumber(totals.base_height)}, and may be out of date.`,
+      ),
     totals.is_open &&
       owed > locked &&
       createElement(

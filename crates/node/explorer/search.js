@@ -4,8 +4,13 @@
 /** @import { Content, Tone } from "./dom.js" */
 import { fetchResource, findResource } from "./api.js";
 import { renderClaim, renderClaimOutcome } from "./claims.js";
-import { isSideLedgerStalled } from "./connection.js";
-import { listMoves, renderDispute } from "./disputes.js";
+import {
+  CURSORS_PER_SEGMENT,
+  isSideLedgerStalled,
+  POSITIONS_PER_SEGMENT,
+  renderFromLog,
+} from "./connection.js";
+import { listEndedClaims, listMoves, renderDispute } from "./disputes.js";
 import {
   createBadge,
   createDefinitions,
@@ -16,7 +21,7 @@ import {
   formatNumber,
   formatTime,
 } from "./dom.js";
-import { findWithdrawalState, renderPendingDeposit, renderTransaction } from "./transactions.js";
+import { findWithdrawal, renderPendingDeposit, renderTransaction } from "./transactions.js";
 
 /**
  * An operation's kind, and its parties and amount where it has them.
@@ -34,11 +39,13 @@ import { findWithdrawalState, renderPendingDeposit, renderTransaction } from "./
  */
 
 const MAX_HISTORY_ROWS = 20;
-const POSITIONS_PER_SEGMENT = 256;
-const CURSORS_PER_SEGMENT = 2 ** 24;
+/** The identifiers that a wallet generates, and prints as `Payment`. */
+const PAYMENT_ID_PATTERN =
+  /^(transfer-\d+|withdrawal|deposit|base|link|request|unkeyed)-[0-9a-f]{16}[0-9a-z-]*$/;
 /** @type {Record<string, Tone>} */
 const STATE_TONES = {
   pending: "warning",
+  confirming: "warning",
   unknown: "warning",
   registered: "warning",
   refunded: "bad",
@@ -62,9 +69,22 @@ function summarizeOperation(operation) {
 }
 
 /** @param {Summary} summary */
-async function fetchState({ kind, sender: address = "", nonce = 0, index = 0, connector }) {
+async function fetchState({
+  kind,
+  sender = "",
+  nonce = 0,
+  index = 0,
+  amount = 0,
+  destination: key = "",
+  connector,
+}) {
   if (kind === "Withdrawal" && connector) {
-    return (await findWithdrawalState(address, nonce, connector.outpoint)) ?? "unknown";
+    const [destination, payout] = await Promise.all([
+      fetchResource("/v1/base-addresses/{key}", { key }),
+      findSpender(connector.outpoint),
+    ]);
+    const terms = { sender, nonce, amount, destination, connector: connector.outpoint, payout };
+    return (await findWithdrawal(terms))?.state ?? "unknown";
   }
   if (kind === "Deposit") {
     return (await findResource("/v1/vaults/{vault_index}", { vault_index: index }))?.state;
@@ -122,7 +142,8 @@ async function renderOperation(id, receipt) {
     destination && fetchResource("/v1/base-addresses/{key}", { key: destination }),
     sender && fetchFee(id, sender, receipt.proof).catch((error) => `unknown: ${error.message}`),
   ]);
-  const payoutTxid = state === "paid" && connector && (await findSpender(connector.outpoint));
+  const payoutTxid =
+    ["paid", "confirming"].includes(state) && connector && (await findSpender(connector.outpoint));
   return [
     createElement("h2", `${kind} `, createBadge(STATE_TONES[state] ?? "good", state)),
     createDefinitions("fields", [
@@ -161,9 +182,11 @@ function createStatementRow({ timestamp_ms, change, cause }) {
  * A statement is read oldest first, so a page is the segments that one page of the history spans.
  * @param {string} address
  * @param {string} cursor The segment that ends the page, then `.` and a statement cursor. Each is optional.
+ * @param {number} [segmentCount] Ends the newest page.
  */
-async function renderStatement(address, cursor) {
-  const [endSegment = "", start = ""] = cursor.split(".");
+async function renderStatement(address, cursor, segmentCount) {
+  const [pageEnd = "", start = ""] = cursor.split(".");
+  const endSegment = pageEnd || segmentCount?.toString();
   const history = await fetchResource("/v1/accounts/{address}/history", {
     address,
     limit: MAX_HISTORY_ROWS,
@@ -178,7 +201,7 @@ async function renderStatement(address, cursor) {
   const headings = ["Time", "Entry", "Amount", "Fee", "Balance", "Counterparty", "Id"];
   return [
     typeof next_start === "number" &&
-      createPageLink("Newer operations", address, `${endSegment}.${next_start}`),
+      createPageLink("Newer operations", address, `${pageEnd}.${next_start}`),
     entries.length > 0 && createTable(headings, entries.toReversed().map(createStatementRow)),
     firstSegment > 0 && createPageLink("Older operations", address, firstSegment),
   ];
@@ -192,7 +215,7 @@ async function renderAccount(address, cursor) {
   const [account, members, statement] = await Promise.all([
     fetchResource("/v1/accounts/{address}", { address }),
     fetchResource("/v1/members"),
-    renderStatement(address, cursor).catch((error) =>
+    renderFromLog((segmentCount) => renderStatement(address, cursor, segmentCount)).catch((error) =>
       createElement("p.warning", `Its statement is unknown: ${error.message}`),
     ),
   ]);
@@ -233,7 +256,10 @@ async function renderConfirmed(transaction, firstVout, tip) {
     fetchResource("/v1/claims").catch(() => []),
     listPendingVaults(txid),
   ]);
-  if (challenge) return renderDispute(challenge, claims, tip);
+  if (challenge) {
+    const endedTxids = await listEndedClaims(challenge, claims).catch(() => []);
+    return renderDispute(challenge, claims, tip, endedTxids);
+  }
   if (claim) {
     const games = disputes.filter((dispute) => dispute.claimant === claim.claimant);
     const open = claims.find((it) => it.txid === txid);
@@ -256,6 +282,14 @@ export async function renderSearchResult(query, cursor, tip) {
   // A phone's keyboard capitalizes the first letter.
   const id = query.toLowerCase();
   if (id.startsWith("tov1")) return renderAccount(id, cursor);
+  if (PAYMENT_ID_PATTERN.test(id)) {
+    return createElement(
+      "p.warning",
+      "This is a wallet's name for a payment, and does not say whose it is. Search for the payer's ",
+      "address, or for the identifier that this command prints: ",
+      createElement("code", `tovana wallet --json lookup ${id}`),
+    );
+  }
   if (!/^[0-9a-f]{64}$/.test(id)) {
     const message = `“${query}” is neither an address (tov1…) nor an identifier of 64 hex digits.`;
     return createElement("p.warning", message);
