@@ -110,7 +110,7 @@ async fn upgrade_with_open_claim(release: Release) -> Result<()> {
 }
 
 macro_rules! test_releases {
-    ($($name:ident: $run:expr,)*) => {$(
+    ($($name:ident: $run:expr $(=> $newest_era:expr)?,)*) => {$(
         mod $name {
             use super::*;
 
@@ -132,16 +132,25 @@ macro_rules! test_releases {
             async fn from_release_c4f46e39() -> Result<()> {
                 ($run)(Release::find("c4f46e39", Era::Two)?).await
             }
+
+            $(
+                #[tokio::test(flavor = "multi_thread")]
+                #[ignore = "needs TOVANA_RELEASED_DIRECTORY/cec27684/tovana"]
+                async fn from_release_cec27684() -> Result<()> {
+                    ($run)(Release::find("cec27684", $newest_era)?).await
+                }
+            )?
         }
     )*};
 }
 
-// Tests start in alphabetical order, and the first two take longest.
+// Tests start in alphabetical order, and the first two take longest. A release that is in the
+// newest era runs only those that name the era, because the others need a later one.
 test_releases! {
-    channels_vaults_receipts_and_wallets_survive: use_released_files,
+    channels_vaults_receipts_and_wallets_survive: use_released_files => Era::Three,
     claim_stays_open_into_the_newest_era: upgrade_with_open_claim,
-    data_directory_is_enough: |release| defend_after_upgrade(release, false),
-    mirror_is_enough: |release| defend_after_upgrade(release, true),
+    data_directory_is_enough: |release| defend_after_upgrade(release, false) => Era::Three,
+    mirror_is_enough: |release| defend_after_upgrade(release, true) => Era::Three,
     unfinished_work_ends_once_in_later_eras: finish_work_across_commit,
 }
 
