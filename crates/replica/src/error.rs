@@ -66,6 +66,9 @@ pub enum StoreError {
     /// A failure of the index itself, which makes the replica rebuild it.
     #[error("history index: {0}")]
     Index(Box<Self>),
+    /// Not a fault: clients ask for more than the node reads at a time.
+    #[error("too many requests of this kind are queued")]
+    Overloaded,
     #[error("the history index is damaged, and is being rebuilt")]
     IndexDamaged,
     #[error("the headers before a takeover are being downloaded")]

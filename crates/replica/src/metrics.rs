@@ -31,6 +31,7 @@ pub struct Metrics {
     pub conflicting_votes: Counter,
     pub certified_violations: Counter,
     pub overloaded_operations: Counter,
+    pub index_reads: Counter,
     pub custody_fallbacks: Counter,
     pub custody_timeouts: Counter,
 }
@@ -97,6 +98,7 @@ impl Metrics {
             ("failed_operations", "Operations that failed in a block", &self.failed_operations),
             ("certified_violations", "Invalid certified blocks", &self.certified_violations),
             ("overloaded_operations", "Refusals by a full mempool", &self.overloaded_operations),
+            ("index_reads", "Reads of the history index for clients", &self.index_reads),
             ("custody_fallbacks", "Waits for the operators' custody", &self.custody_fallbacks),
             ("custody_timeouts", "Receipts withheld for lack of custody", &self.custody_timeouts),
         ] {

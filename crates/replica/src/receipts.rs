@@ -13,10 +13,11 @@ use tovana_protocol::{
 };
 
 use crate::chain::Chain;
+use crate::client_pools::{ARCHIVE_SEARCHES, ClientPool, LOOKUPS, SUBMISSIONS};
 use crate::runtime::Instant;
 use crate::segment::{HashedSegment, Position};
 use crate::store::{Index, Tier};
-use crate::{StoreError, View, run_blocking, runtime};
+use crate::{StoreError, View, runtime};
 
 /// A reader waits for the index unless it is further behind than this.
 pub const MAX_INDEX_LAG_SEGMENTS: u64 = 4_096;
@@ -27,9 +28,10 @@ const ARCHIVE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Chain {
-    /// Runs `read` off the async threads, once the index covers the view that it receives.
+    /// Runs `read` in `pool`, once the index covers the view that it receives.
     pub async fn read_index<T: Send + 'static>(
         self: &Arc<Self>,
+        pool: &'static ClientPool,
         read: impl FnOnce(&Self, &Index, &View) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
         let (chain, view) = (Arc::clone(self), self.get_view());
@@ -42,7 +44,8 @@ impl Chain {
         self.requested_count.send_modify(|count| *count = segment_count.max(*count));
         let coverage = indexed_count.wait_for(|count| *count >= segment_count);
         runtime::timeout(INDEX_TIMEOUT, coverage).await.ok();
-        run_blocking(move || {
+        pool.run_work(move || {
+            chain.metrics.index_reads.inc();
             chain.index.access(|index| {
                 // The index may have been replaced meanwhile.
                 let lag = segment_count.saturating_sub(*chain.indexed_count.borrow());
@@ -59,42 +62,50 @@ impl Chain {
         self: &Arc<Self>,
         id: OperationId,
     ) -> Result<Option<Position>, StoreError> {
-        Ok(self.find_operations(HashSet::from([id])).await?.remove(&id))
+        Ok(self.find_operations(&LOOKUPS, HashSet::from([id])).await?.remove(&id))
     }
 
     /// Looks in memory first, because clients repeat mostly what has just executed.
     pub async fn find_operations(
         self: &Arc<Self>,
+        pool: &'static ClientPool,
         mut ids: HashSet<OperationId>,
     ) -> Result<HashMap<OperationId, Position>, StoreError> {
         let (chain, mut found) = (Arc::clone(self), HashMap::new());
-        (ids, found) = run_blocking(move || {
-            let mut filter = vec![false; 1 << u16::BITS];
-            ids.iter().for_each(|id| filter[get_prefix(id)] = true);
-            let segment_count = chain.get_view().header.segment_count;
-            for (segment_index, hashed) in chain.log.list_recent_segments().into_iter().rev() {
-                for (index, id) in hashed.operation_ids.iter().enumerate() {
-                    if filter[get_prefix(id)] && segment_index < segment_count && ids.remove(id) {
-                        found.insert(*id, Position::new(segment_index, index));
+        (ids, found) = pool
+            .run_work(move || {
+                let mut filter = vec![false; 1 << u16::BITS];
+                ids.iter().for_each(|id| filter[get_prefix(id)] = true);
+                let segment_count = chain.get_view().header.segment_count;
+                for (segment_index, hashed) in chain.log.list_recent_segments().into_iter().rev() {
+                    for (index, id) in hashed.operation_ids.iter().enumerate() {
+                        if filter[get_prefix(id)] && segment_index < segment_count && ids.remove(id)
+                        {
+                            found.insert(*id, Position::new(segment_index, index));
+                        }
+                    }
+                    if ids.is_empty() {
+                        break;
                     }
                 }
-                if ids.is_empty() {
-                    break;
-                }
-            }
-            (ids, found)
-        })
-        .await;
+                Ok((ids, found))
+            })
+            .await?;
         if ids.is_empty() {
             return Ok(found);
         }
         let read = move |chain: &Self, index: &Index, view: &View| {
             found.extend(chain.find_in_index(index, &ids, view)?);
             ids.retain(|id| !found.contains_key(id));
-            found.extend(chain.find_in_archive(index, ids)?);
-            Ok(found)
+            Ok((ids, found))
         };
-        self.read_index(read).await
+        (ids, found) = self.read_index(pool, read).await?;
+        // Entries move to the archive, and never back, so a later search misses none.
+        if !ids.is_empty() {
+            let search = |chain: &Self, index: &Index, _: &View| chain.find_in_archive(index, ids);
+            found.extend(self.read_index(&ARCHIVE_SEARCHES, search).await?);
+        }
+        Ok(found)
     }
 
     /// Returns the base transaction of each of `ids` that has executed from one.
@@ -118,7 +129,7 @@ impl Chain {
             }
             Ok(txids)
         };
-        self.read_index(read).await
+        self.read_index(&SUBMISSIONS, read).await
     }
 
     /// Reads each segment once, because the operations of one request are mostly neighbours.
@@ -216,10 +227,11 @@ impl Chain {
     /// Returns a receipt under the newest certified header.
     pub async fn build_receipt(
         self: &Arc<Self>,
+        pool: &'static ClientPool,
         position: Position,
     ) -> Result<Receipt, StoreError> {
         let chain = Arc::clone(self);
-        run_blocking(move || {
+        pool.run_work(move || {
             let certified_header = chain.get_receipt_header(position)?;
             Ok(Receipt {
                 version: FormatVersion::V1,

@@ -17,6 +17,7 @@ use tovana_protocol::{
 use tovana_state::ColdStore;
 
 use crate::chain::Chain;
+use crate::client_pools::{LOOKUPS, SUBMISSIONS};
 use crate::consensus::Participation;
 use crate::mempool::{Submission, UnsettledData};
 use crate::runtime;
@@ -226,7 +227,7 @@ impl Replica {
     pub async fn execute(&self, operation: Operation) -> Result<Receipt, SubmitError> {
         let mut submission = Submission::submit(&self.chain, vec![encode(&operation)]).await;
         let (_, result) = submission.receive().await.pop().ok_or(SubmitError::Timeout)?;
-        Ok(self.chain.build_receipt(result?).await?)
+        Ok(self.chain.build_receipt(&SUBMISSIONS, result?).await?)
     }
 
     /// Returns the new evidence of double votes that would slash operators. Blocks the thread.
@@ -249,7 +250,7 @@ impl Replica {
     /// Returns the receipt of an executed operation, under the newest certified header.
     pub async fn get_receipt(&self, id: OperationId) -> Result<Option<Receipt>, StoreError> {
         let Some(position) = self.chain.find_operation(id).await? else { return Ok(None) };
-        self.chain.build_receipt(position).await.map(Some)
+        self.chain.build_receipt(&LOOKUPS, position).await.map(Some)
     }
 
     /// Returns the length of the longest log of the current epoch that a submitted certificate proves.

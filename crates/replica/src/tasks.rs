@@ -20,6 +20,7 @@ use crate::chain::{Chain, write_snapshots};
 use crate::cold_records::{evict_cold_records, maintain_cold_files};
 use crate::consensus::{Participation, run_operator};
 use crate::execution::preload_settled_ledgers;
+use crate::payment_waiters::wake_payment_waiters;
 use crate::proposals::collect_proposals;
 use crate::runtime;
 use crate::sync::{self, Peers};
@@ -175,6 +176,7 @@ impl Tasks {
         tasks.spawn("cold files", maintain_cold_files(chain()));
         tasks.spawn("archiver", archive_history(chain()));
         tasks.spawn("archive scrubber", scrub_archive(chain()));
+        tasks.spawn("payment streams", wake_payment_waiters(chain()));
         let is_operator = self.peers.is_operator();
         let sign_statements = move |chain| custody::sign_statements(chain, is_operator);
         tasks.spawn("custody signer", retry_after_archive_errors(chain(), sign_statements));

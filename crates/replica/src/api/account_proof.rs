@@ -10,7 +10,8 @@ use tovana_ledger::{get_account_key, get_payment_record_key};
 use tovana_protocol::{Address, Digest, SideHeight};
 use tovana_state::{Key, ReadStore, Tree, catch_cold_error};
 
-use crate::{Replica, StoreError, View, run_blocking};
+use crate::client_pools::STATE_READS;
+use crate::{Replica, View};
 
 /// Several idle block intervals.
 const NEXT_BLOCK_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -54,8 +55,8 @@ async fn prove_value(
     view.iter().try_for_each(|view| replica.chain.check_view_irrevocable(view))?;
     // The path of a cold or absent key may be on disk.
     let key = *key;
-    let proof = run_blocking(move || catch_cold_error(|| build_proof(&*view?, &key))).await;
-    let proof = proof.map_err(StoreError::from)?;
+    let prove = move || Ok(catch_cold_error(|| build_proof(&*view?, &key))?);
+    let proof = STATE_READS.run_work(prove).await?;
     proof.map(Json).ok_or_else(|| refuse("no certified root covers the account's newest state yet"))
 }
 

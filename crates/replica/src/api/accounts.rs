@@ -21,6 +21,8 @@ use tovana_protocol::{Address, Digest, MAX_SEGMENT_OPERATIONS, Operation, Receip
 use super::LedgerSource;
 use super::event_id::EventId;
 use crate::chain::Chain;
+use crate::client_pools::{HISTORY_PAGES, LOOKUPS, STREAM_PAGES};
+use crate::payment_waiters::PaymentWaiter;
 use crate::segment::Position;
 use crate::store::{Direction, Index};
 use crate::{Replica, StoreError, SubmitError, View};
@@ -82,8 +84,9 @@ pub async fn get_receipt(
         Ok(is_match.then_some(position))
     };
     let message = format!("the log has no action by {sender} with nonce {nonce}");
-    let position = replica.find_in_log(|| replica.chain.read_index(find), message).await?;
-    let receipt = replica.chain.build_receipt(position).await?;
+    let position =
+        replica.find_in_log(|| replica.chain.read_index(&LOOKUPS, find), message).await?;
+    let receipt = replica.chain.build_receipt(&LOOKUPS, position).await?;
     Ok(Json(replica.release_receipt(receipt, request.as_ref()).await?))
 }
 
@@ -108,7 +111,7 @@ pub async fn list_history(
         chain.check_irrevocable(view, end.div_ceil(MAX_SEGMENT_OPERATIONS as u64))?;
         read_history(chain, index, &address, end, limit)
     };
-    Ok(Json(replica.chain.read_index(read).await?))
+    Ok(Json(replica.chain.read_index(&HISTORY_PAGES, read).await?))
 }
 
 fn read_history(
@@ -180,12 +183,12 @@ pub async fn stream_payments(
     // A client that reconnects with neither an id nor `after` would miss the payments in between.
     let first_event = (last_id.is_none() && query.after.is_none())
         .then(|| Ok(Event::default().id(id.to_string())));
-    let pages = stream::try_unfold((replica.clone(), id), move |(replica, id)| async move {
-        let (payments, start) = read_payments(&replica, address, id.start).await?;
-        // After a takeover the stream ends, so that the client's id is checked when it reconnects.
-        let is_same_log = replica.chain.list_takeover_headers().len() == id.takeover_count;
-        let next = (replica, EventId { start, ..id });
-        Ok::<_, ApiError>(is_same_log.then(|| (stream::iter(payments).map(Ok), next)))
+    let waiter = PaymentWaiter::register(&replica.chain, address);
+    let unread_end = replica.get_view().get_end_position().0;
+    let reader = PaymentReader { replica: replica.clone(), address, waiter, id, unread_end };
+    let pages = stream::try_unfold(reader, async |mut reader| {
+        let payments = reader.read_page().await?;
+        Ok::<_, ApiError>(payments.map(|payments| (stream::iter(payments).map(Ok), reader)))
     });
     let events = pages.try_flatten().and_then(move |(position, receipt)| {
         let id = EventId { start: position.0 + 1, ..id };
@@ -193,6 +196,34 @@ pub async fn stream_payments(
     });
     let events = stream::iter(first_event).chain(events);
     Ok((Extension(STREAM_OVERHEAD), Sse::new(events).keep_alive(KeepAlive::default())))
+}
+
+struct PaymentReader {
+    replica: Replica,
+    address: Address,
+    waiter: PaymentWaiter,
+    id: EventId,
+    /// `waiter` reports any payment from this position on.
+    unread_end: u64,
+}
+
+impl PaymentReader {
+    /// Returns `None` after a takeover, so that the client's id is checked when it reconnects.
+    async fn read_page(&mut self) -> Result<Option<Vec<(Position, Receipt)>>, StoreError> {
+        let (chain, takeover_count) = (&self.replica.chain, self.id.takeover_count);
+        let is_same_log = || chain.list_takeover_headers().len() == takeover_count;
+        while self.id.start >= self.unread_end {
+            if !is_same_log() {
+                return Ok(None);
+            }
+            self.waiter.wait_for_change().await;
+            self.unread_end = chain.get_view().get_end_position().0;
+        }
+        let payments;
+        (payments, self.id.start) =
+            read_payments(&self.replica, self.address, self.id.start).await?;
+        Ok(is_same_log().then_some(payments))
+    }
 }
 
 /// The stream pauses for as long as `receipt` has no custody.
@@ -236,5 +267,5 @@ async fn read_payments(
             .filter(|(_, it)| involves_account(&it.operation, &address, Direction::Received));
         Ok((payments.collect(), next_start))
     };
-    replica.chain.read_index(read_page).await
+    replica.chain.read_index(&STREAM_PAGES, read_page).await
 }

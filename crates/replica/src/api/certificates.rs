@@ -11,8 +11,9 @@ use tovana_api::server::{ApiResult, Json};
 use tovana_api::{ApiError, ErrorCode};
 use tovana_protocol::{CertifiedHeader, Header, SideHeight};
 
+use crate::Replica;
+use crate::client_pools::LOOKUPS;
 use crate::sync::{SyncError, commit_proposals};
-use crate::{Replica, run_blocking};
 
 /// How long a posted certificate waits for its block, before each attempt to decode the shards.
 const COMMIT_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(400)];
@@ -37,7 +38,7 @@ pub async fn submit_certificate(
         }
     }
     let (head_height, reader) = (replica.get_view().header.height, replica.clone());
-    let message = if !run_blocking(move || reader.follows_log(log_root, segment_count)).await? {
+    let message = if !LOOKUPS.run_work(move || reader.follows_log(log_root, segment_count)).await? {
         format!("this node lacks the block at height {height}, or one before it")
     } else if !replica.peers.is_operator()
         && timeout(LOG_SYNC_TIMEOUT, replica.chain.sync_segments(segment_count)).await.is_err()

@@ -39,6 +39,7 @@ impl From<StoreError> for ApiError {
             | StoreError::IndexDamaged
             | StoreError::Revocable { .. }
             | StoreError::HeadersMissing => Self::new(ErrorCode::Unavailable, error),
+            StoreError::Overloaded => Self::new(ErrorCode::Overloaded, error),
             // The cause names paths and hosts, so only the node's own status has it.
             StoreError::Archive(_) => Self::new(
                 ErrorCode::Unavailable,

@@ -17,9 +17,10 @@ use tovana_api::{ApiError, CustodyRequest, ErrorCode, ReceiptResponse, StateProo
 use tovana_protocol::{Operation, OperationId, decode};
 
 use crate::chain::Chain;
+use crate::client_pools::{LOOKUPS, SUBMISSIONS};
 use crate::mempool::Submission;
 use crate::segment::Position;
-use crate::{Replica, SubmitError, run_blocking, run_unless_small};
+use crate::{Replica, SubmitError};
 
 const MAX_INLINE_RECEIPTS: usize = 64;
 /// The blocks of one request that wait for custody at a time. Later ones then share a frame.
@@ -95,14 +96,16 @@ impl BatchStream {
         if included.is_empty() {
             return Some(Outcomes { receipts: None, refusals });
         }
-        let (chain, is_small) = (Arc::clone(&self.chain), included.len() <= MAX_INLINE_RECEIPTS);
-        let build_outcomes = move || {
-            let receipts = chain.build_block_receipts(included.clone()).map_err(|error| {
-                refusals.extend(included.iter().map(|&(index, _)| (index, error.clone().into())));
-            });
-            Outcomes { receipts: receipts.ok(), refusals }
+        let (chain, positions) = (Arc::clone(&self.chain), included.clone());
+        let build_receipts = move || chain.build_block_receipts(positions);
+        let receipts = match included.len() <= MAX_INLINE_RECEIPTS {
+            true => build_receipts(),
+            false => SUBMISSIONS.run_work(build_receipts).await,
         };
-        Some(run_unless_small(is_small, build_outcomes).await)
+        let receipts = receipts.map_err(|error| {
+            refusals.extend(included.iter().map(|&(index, _)| (index, error.clone().into())));
+        });
+        Some(Outcomes { receipts: receipts.ok(), refusals })
     }
 }
 
@@ -141,7 +144,8 @@ pub async fn get_receipt(
     Path(id): Path<OperationId>,
     request: Option<CustodyRequest>,
 ) -> ApiResult<ReceiptResponse> {
-    let receipt = replica.chain.build_receipt(find_operation(&replica, id).await?).await?;
+    let receipt =
+        replica.chain.build_receipt(&LOOKUPS, find_operation(&replica, id).await?).await?;
     Ok(Json(replica.release_receipt(receipt, request.as_ref()).await?))
 }
 
@@ -165,7 +169,7 @@ pub async fn get_state_proof(
     let segment_count = record.parent_state.segment_count;
     replica.collect_custody(&record.certified.header, position.get_segment_index(), None).await?;
     let proof =
-        run_blocking(move || replica.chain.prove_operation(position, segment_count)).await?;
+        LOOKUPS.run_work(move || replica.chain.prove_operation(position, segment_count)).await?;
     Ok(Json(StateProof { certified_header: record.certified, state: record.parent_state, proof }))
 }
 

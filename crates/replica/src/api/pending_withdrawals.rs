@@ -9,14 +9,14 @@ use tovana_protocol::base::{OutPoint, Txid};
 use tovana_state::Tree;
 
 use super::LedgerSource;
-use crate::run_blocking;
+use crate::client_pools::STATE_READS;
 
 pub async fn list_withdrawals(
     State(source): State<LedgerSource>,
     Path(sender): Path<Address>,
 ) -> ApiResult<Vec<UnpaidWithdrawal>> {
     let (ledger, _) = source.get_ledger()?;
-    let found = run_blocking(move || find_withdrawals(&ledger, sender)).await;
+    let found = STATE_READS.run_work(move || Ok(find_withdrawals(&ledger, sender))).await?;
     let describe =
         |PendingWithdrawal { id, withdrawal, .. }| UnpaidWithdrawal { nonce: id.nonce, withdrawal };
     Ok(Json(found.into_iter().map(describe).collect()))

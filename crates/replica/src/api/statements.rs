@@ -6,7 +6,6 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::State;
 use axum::routing::get;
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{
@@ -16,14 +15,11 @@ use tovana_api::{
 use tovana_protocol::{Address, Amount, CertifiedHeader};
 
 use crate::chain::Chain;
+use crate::client_pools::STATEMENT_PAGES;
 use crate::store::Index;
 use crate::{Replica, StoreError, View, get_unix_time_ms, statements};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// The other cores stay free for consensus, however many statements clients request.
-const MAX_CONCURRENT_READS: usize = 4;
-
-static READ_PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_READS);
 
 pub fn build_router() -> Router<Replica> {
     Router::new()
@@ -110,17 +106,12 @@ async fn read_at_cursor<T: Send + 'static>(
         );
         ApiError::new(ErrorCode::Unavailable, message)
     })?;
-    let permit = timeout(WAIT_TIMEOUT, READ_PERMITS.acquire()).await.map_err(|_| {
-        ApiError::new(ErrorCode::Overloaded, "too many statement requests are queued")
-    })?;
     let read = move |chain: &Chain, index: &Index, _: &View| {
-        // The read keeps its permit even if the client cancels the request.
-        let _permit = permit;
         chain.check_headers()?;
         chain.check_irrevocable(&view, segment_count)?;
         // The index may have been replaced meanwhile.
         chain.statements.check_count(view.header.segment_count)?;
         read(chain, index, &view)
     };
-    Ok(Json(chain.read_index(read).await?))
+    Ok(Json(chain.read_index(&STATEMENT_PAGES, read).await?))
 }

@@ -14,6 +14,7 @@ use tovana_ledger::Queries;
 use tovana_protocol::{Action, Address, Operation, Role, SignedAction};
 
 use crate::chain::Chain;
+use crate::client_pools::LOOKUPS;
 use crate::segment::Position;
 use crate::store::{Direction, Index};
 use crate::{Replica, StoreError, View};
@@ -41,7 +42,7 @@ async fn list_actions(
         cache.read_new_actions(chain, index, view)?;
         Ok(cache.actions.values().take(MAX_WATCHER_ACTIONS).cloned().collect())
     };
-    Ok(Json(replica.chain.read_index(read).await?))
+    Ok(Json(replica.chain.read_index(&LOOKUPS, read).await?))
 }
 
 impl WatcherActions {

@@ -32,6 +32,7 @@ use crate::custody::{Collector, Signer};
 use crate::execution::{Executor, HeadState};
 use crate::mempool::{Carryover, Mempool, UnsettledData, list_action_sizes};
 use crate::metrics::Metrics;
+use crate::payment_waiters::PaymentWaiters;
 use crate::proposals::{ProposalFeed, ProposalPool};
 use crate::runtime::{self, Instant};
 use crate::statements::Statements;
@@ -67,6 +68,7 @@ pub struct Chain {
     pub statements: Statements,
     pub archive_status: ArchiveStatus,
     pub mempool: Mempool,
+    pub payment_waiters: PaymentWaiters,
     pub carryover: Carryover,
     pub metrics: Metrics,
     pub snapshots: Snapshots,
@@ -156,6 +158,7 @@ impl Chain {
         let chain = Self {
             genesis: Arc::clone(&config.genesis),
             network_id,
+            payment_waiters: PaymentWaiters::default(),
             mempool: Mempool::new(config.tuning.max_pending_operations),
             archive_status: ArchiveStatus::default(),
             carryover: Carryover::default(),

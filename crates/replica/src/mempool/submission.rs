@@ -10,6 +10,7 @@ use tovana_protocol::OperationId;
 use super::Outcome;
 use super::request_queue::{Request, admit_request};
 use crate::chain::Chain;
+use crate::client_pools::SUBMISSIONS;
 use crate::runtime::Instant;
 use crate::segment::Position;
 use crate::{StoreError, SubmitError};
@@ -90,7 +91,7 @@ impl Submission {
         ids: HashSet<OperationId>,
         mut used_ids: Vec<OperationId>,
     ) -> Result<HashMap<OperationId, Result<Position, SubmitError>>, StoreError> {
-        let positions = self.chain.find_operations(ids).await?.into_iter();
+        let positions = self.chain.find_operations(&SUBMISSIONS, ids).await?.into_iter();
         let mut found: HashMap<_, _> = positions.map(|(id, position)| (id, Ok(position))).collect();
         used_ids.retain(|id| !found.contains_key(id));
         if !used_ids.is_empty() {

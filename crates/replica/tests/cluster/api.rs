@@ -198,3 +198,35 @@ async fn one_source_cannot_hold_every_payment_stream() {
     wait_for(async { while !stream.chunk().await.unwrap().unwrap().starts_with(b"id") {} }).await;
     server.abort();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_payment_streams_read_nothing_for_blocks_that_pay_others() {
+    const STREAM_COUNT: u64 = 50;
+    let mut cluster = Cluster::configure(Default::default(), 1).await;
+    cluster.start_node(0).await;
+    cluster.execute_transfers(0, 1).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, idle) = (listener.local_addr().unwrap(), Actor::User(2).get_address());
+    let router = tovana_replica::build_router(cluster.get_replica(0).clone());
+    let server =
+        tokio::spawn(tovana_http_server::serve_router(listener, router, Default::default()));
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let mut streams = Vec::new();
+    for _ in 0..STREAM_COUNT {
+        let request = client.get(format!("http://{address}/v1/accounts/{idle}/payments?after=0"));
+        streams.push(request.send().await.unwrap().error_for_status().unwrap());
+    }
+    for _ in 0..20 {
+        cluster.execute_transfers(0, 1).await;
+    }
+    let transfer = Action::Transfer { recipient: idle, amount: Amount(1) };
+    cluster.get_replica(0).execute(cluster.sign(Actor::User(0), 21, transfer)).await.unwrap();
+    for stream in &mut streams {
+        wait_for(async { while !stream.chunk().await.unwrap().unwrap().starts_with(b"id") {} })
+            .await;
+    }
+    // Each reads the log before it opened, and its payment.
+    let read_count = cluster.read_counter(0, "index_reads");
+    assert!(read_count <= 4 * STREAM_COUNT, "{read_count} reads");
+    server.abort();
+}
