@@ -7,7 +7,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -106,8 +106,8 @@ def company(devnet: Devnet, tmp_path: Path) -> Iterator[Company]:
 
 
 @contextmanager
-def start_understating_proxy(url: str) -> Iterator[str]:
-    """Stands for a dishonest gateway, which shows an amount of 1 in place of 9000."""
+def start_proxy(url: str, change_answer: Callable[[str, bytes], bytes]) -> Iterator[str]:
+    """Stands for a dishonest gateway. `change_answer` takes the method and the body."""
 
     class Handler(BaseHTTPRequestHandler):
         def forward_request(self) -> None:
@@ -115,7 +115,7 @@ def start_understating_proxy(url: str) -> Iterator[str]:
             body = urllib.request.urlopen(urllib.request.Request(url + self.path, data, HEADERS))
             self.send_response(200)
             self.end_headers()
-            self.wfile.write(body.read() if data else body.read().replace(b":9000", b":1"))
+            self.wfile.write(change_answer(self.command, body.read()))
 
         do_GET = do_POST = forward_request
 
@@ -123,6 +123,10 @@ def start_understating_proxy(url: str) -> Iterator[str]:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield f"http://127.0.0.1:{server.server_port}"
         server.shutdown()
+
+
+def understate_amount(method: str, body: bytes) -> bytes:
+    return body.replace(b":9000", b":1") if method == "GET" else body
 
 
 def test_each_kind_of_payment_needs_two_signers_who_have_seen_its_terms(company: Company) -> None:
@@ -144,7 +148,7 @@ def test_each_kind_of_payment_needs_two_signers_who_have_seen_its_terms(company:
         with company.start_signer(2, "approve", "mistake", answer="") as second:
             assert "nothing was signed" in second.communicate(timeout=TIMEOUT_SECONDS)[1]
         with (
-            start_understating_proxy(company.url) as url,
+            start_proxy(company.url, understate_amount) as url,
             company.start_signer(3, "approve", "mistake", url=url) as third,
         ):
             shown, error = third.communicate(timeout=TIMEOUT_SECONDS)
@@ -165,3 +169,68 @@ def test_each_kind_of_payment_needs_two_signers_who_have_seen_its_terms(company:
         assert time.monotonic() < deadline, balance
         time.sleep(0.1)
     assert balance == expected
+
+
+def test_joint_gateway_gives_out_no_address_of_its_own_seed(company: Company) -> None:
+    for method in ("PUT", "GET"):
+        assert company.call(method, "/v1/customers/acme").get("code") == "invalid_operation"
+
+
+def test_rejection_by_one_signer_leaves_the_payment_payable(company: Company) -> None:
+    order = {"recipient": company.devnet.run_wallet("address")["address"], "amount": 5}
+    for payment_id in ("rejected", "cancelled"):
+        company.call("PUT", f"/v1/payments/{payment_id}", order)
+    with company.start_signer(3, "reject", "rejected") as signer:
+        assert signer.stdout is not None and any("1 of 2" in line for line in signer.stdout)
+    assert not company.call("GET", "/v1/payments/rejected")["is_cancelling"]
+    company.sign_together([1, 2], "approve", ["rejected"])
+
+    company.call("POST", "/v1/payments/cancelled/cancel")
+    with company.start_signer(1, "approve", "cancelled") as signer:
+        assert "is being cancelled" in signer.communicate(timeout=TIMEOUT_SECONDS)[1]
+
+
+def test_signers_are_shown_the_stored_fee_and_refuse_an_unpayable_connector(
+    company: Company,
+) -> None:
+    destination = company.call("GET", "/v1/account")["base_address"]
+    for payment_id in ("january", "february"):
+        order = {"destination": destination, "amount": 30_000}
+        company.call("PUT", f"/v1/withdrawals/{payment_id}", order)
+    withdrawals: list[Any] = []
+    changes: dict[str, Any] = {}
+
+    def change_withdrawal(_: str, body: bytes) -> bytes:
+        answer = json.loads(body)
+        if request := answer.get("request"):
+            withdrawal = request["action"]["pay"]["kind"]["withdraw"]
+            withdrawals.append(withdrawal.copy())
+            withdrawal |= changes
+        return json.dumps(answer).encode()
+
+    @contextmanager
+    def start_signers(payment_id: str) -> Iterator[subprocess.Popen[str]]:
+        with (
+            start_proxy(company.url, change_withdrawal) as url,
+            company.start_signer(1, "approve", payment_id, url=url) as signer,
+            company.start_signer(2, "approve", payment_id, url=url),
+        ):
+            yield signer
+
+    with start_signers("january") as signer:
+        assert signer.wait(TIMEOUT_SECONDS) == 0
+    paid = withdrawals[-1]
+
+    changes = {"connector_signature": "00" * 64}
+    with start_signers("february") as signer:
+        assert "refused to sign" in signer.communicate(timeout=TIMEOUT_SECONDS)[1]
+    proposal = company.call("GET", "/v1/approvals/february")
+    assert proposal["order"]["withdrawal"]["fee"] == withdrawals[-1]["fee"]
+
+    changes = {name: paid[name] for name in ("connector", "connector_signature")}
+    with start_signers("february") as signer:
+        timer = threading.Timer(TIMEOUT_SECONDS, signer.kill)
+        timer.daemon = True
+        timer.start()
+        assert signer.stdout is not None and any("unspent output" in it for it in signer.stdout)
+    assert "nonce" not in company.call("GET", "/v1/withdrawals/february")

@@ -1,6 +1,7 @@
 //! The OpenAPI 3.1 document, generated from the [route table](super::route) and its types.
 
 use schemars::generate::SchemaSettings;
+use schemars::transform::RecursiveTransform;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 use tovana_protocol::base::Txid;
@@ -33,6 +34,41 @@ pub fn build_openapi_document() -> Value {
     route::visit_routes(&mut builder);
     builder.add_batch_route();
     builder.build_document("Tovana node API", "Served by every operator and watcher.")
+}
+
+/// Rewrites the string constants of a union as one `enum`. Documented variants become separate
+/// members, of which some generated clients accept only the first.
+fn merge_constants(schema: &mut Schema) {
+    for keyword in ["oneOf", "anyOf"] {
+        let Some(Value::Array(members)) = schema.get_mut(keyword) else { continue };
+        let (mut values, mut descriptions) = (Vec::new(), Vec::new());
+        members.retain(|member| {
+            match (&member["const"], &member["enum"], member["description"].as_str()) {
+                (value @ Value::String(name), _, description) => {
+                    descriptions.extend(description.map(|text| format!("`{name}`: {text}")));
+                    values.push(value.clone());
+                }
+                (_, Value::Array(names), _) if member["type"] == "string" => {
+                    values.extend(names.iter().cloned());
+                }
+                _ => return true,
+            }
+            false
+        });
+        if values.is_empty() {
+            continue;
+        }
+        if members.is_empty() {
+            schema.remove(keyword);
+            schema.insert("type".into(), "string".into());
+            schema.insert("enum".into(), values.into());
+        } else {
+            members.insert(0, json!({ "type": "string", "enum": values }));
+        }
+        let summary = schema.get("description").and_then(Value::as_str).map(str::to_owned);
+        let description = Vec::from_iter(summary.into_iter().chain(descriptions)).join("\n\n");
+        schema.insert("description".into(), description.into());
+    }
 }
 
 fn describe_custody_header() -> Value {
@@ -83,7 +119,8 @@ impl DocumentBuilder {
     /// `Error` is the body of every response whose status is not 200.
     pub fn new<Error: JsonSchema>(describe_parameter: DescribeParameter) -> Self {
         let settings = SchemaSettings::draft2020_12()
-            .with(|settings| settings.definitions_path = "/components/schemas".into());
+            .with(|settings| settings.definitions_path = "/components/schemas".into())
+            .with_transform(RecursiveTransform(merge_constants));
         let mut generator = settings.into_generator();
         let error = generator.subschema_for::<Error>();
         Self { generator, paths: Value::Object(Map::new()), error, describe_parameter }

@@ -37,6 +37,7 @@ pub struct Customer {
 
 impl Gateway {
     pub(crate) async fn put_customer(&self, id: String) -> Result<Customer> {
+        self.check_unshared_key("customer")?;
         let customer = self.derive_customer(id);
         self.store.insert_customer(customer.clone(), get_unix_time_ms() + CHECK_DELAY_MS).await?;
         Ok(customer)
@@ -44,6 +45,7 @@ impl Gateway {
 
     /// Gives out no address that the gateway does not follow.
     pub(crate) async fn get_customer(&self, id: String) -> Result<Customer> {
+        self.check_unshared_key("customer")?;
         let customer = self.derive_customer(id);
         if self.store.find_customers(vec![customer.address]).await?.is_empty() {
             let message = format!("this gateway has no customer {:?}", customer.id);

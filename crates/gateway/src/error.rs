@@ -23,7 +23,7 @@ pub struct Error {
 pub enum Code {
     /// The request has no valid token.
     Unauthorized,
-    /// The token may only read.
+    /// The token may only read, or has a limit and has not created the payment.
     Forbidden,
     /// The payment is above the token's `max_amount` or `daily_limit`.
     LimitExceeded,

@@ -1,6 +1,6 @@
 //! Delivers each event at least once, in the format of <https://www.standardwebhooks.com>.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,14 +11,15 @@ use backon::{BackoffBuilder as _, ExponentialBuilder};
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit as _, Mac as _};
+use reqwest::Url;
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Url, redirect};
 use sha2::Sha256;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tovana_platform::time::get_unix_time_ms;
 
 use crate::Gateway;
+use crate::http::build_http_client;
 use crate::store::Delivery;
 use crate::tokens::list_lines;
 
@@ -27,6 +28,10 @@ const SECRET_BYTES: std::ops::RangeInclusive<usize> = 24..=64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// It allows 2,000 events a second to a receiver that answers within about 100 ms.
 const MAX_CONCURRENT_DELIVERIES: u32 = 256;
+/// A few events on which the receiver hangs then hold up no other.
+const MIN_CONCURRENT_DELIVERIES: u32 = 8;
+/// A slower answer shows a queue at the receiver, which must stay within [`REQUEST_TIMEOUT`].
+const TARGET_LATENCY: Duration = Duration::from_secs(5);
 /// A failed delivery keeps its slot this long, which limits the requests to a receiver that is down.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
@@ -56,9 +61,7 @@ impl Webhook {
         let read_file = || parse_secrets(&std::fs::read_to_string(secret_path)?);
         let secrets = read_file()
             .with_context(|| format!("cannot read the secret file {}", secret_path.display()))?;
-        // Only the configuration decides where an event goes.
-        let builder = reqwest::Client::builder().redirect(redirect::Policy::none()).no_proxy();
-        Ok(Self { url, secrets, client: builder.timeout(REQUEST_TIMEOUT).build()? })
+        Ok(Self { client: build_http_client(&url, REQUEST_TIMEOUT)?, url, secrets })
     }
 
     async fn post_event(&self, Delivery { id, body, .. }: Delivery) -> anyhow::Result<()> {
@@ -111,28 +114,37 @@ impl Gateway {
         if self.webhook.is_none() {
             return std::future::pending().await;
         }
-        let (mut tasks, mut running_cursors) = (JoinSet::new(), HashSet::new());
+        // For the cursor of each running delivery, the number that ran when it had started.
+        let (mut tasks, mut running_counts) = (JoinSet::new(), HashMap::new());
+        let mut limit = MIN_CONCURRENT_DELIVERIES;
         loop {
             while let Some(result) = tasks.try_join_next() {
-                running_cursors.remove(&result.expect("a delivery has panicked"));
+                let (cursor, latency) = result.expect("a delivery has panicked");
+                limit = compute_concurrency(running_counts.remove(&cursor).unwrap_or(0), latency);
             }
-            let free_count = MAX_CONCURRENT_DELIVERIES as usize - tasks.len();
+            let free_count = (limit as usize).saturating_sub(tasks.len());
             let due = self.store.list_due_deliveries(MAX_CONCURRENT_DELIVERIES).await;
             let due = due.inspect_err(|error| tracing::error!(%error, "cannot read the outbox"));
-            let new = due.into_iter().flatten().filter(|it| running_cursors.insert(it.cursor));
-            for delivery in new.take(free_count) {
+            let new =
+                due.into_iter().flatten().filter(|it| !running_counts.contains_key(&it.cursor));
+            let new = Vec::from_iter(new.take(free_count));
+            let running_count = (tasks.len() + new.len()) as u32;
+            for delivery in new {
+                running_counts.insert(delivery.cursor, running_count);
                 tasks.spawn(self.clone().deliver_event(delivery));
             }
             sleep(if tasks.is_empty() { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL }).await;
         }
     }
 
-    /// Makes one attempt, and returns the event's cursor.
-    async fn deliver_event(self: Arc<Self>, delivery: Delivery) -> u64 {
+    /// Makes one attempt, and returns the event's cursor and the receiver's latency.
+    async fn deliver_event(self: Arc<Self>, delivery: Delivery) -> (u64, Duration) {
         let webhook = self.webhook.as_ref().expect("only a gateway with a webhook delivers");
         let (cursor, step) =
             (delivery.cursor, MAX_BACKOFF_STEP.min(delivery.attempt_count as usize));
+        let start = Instant::now();
         let result = webhook.post_event(delivery).await;
+        let latency = start.elapsed();
         self.monitor.record_delivery(&result);
         let delay = BACKOFF.build().nth(step).filter(|_| result.is_err());
         let retry_time_ms = delay.map(|delay| get_unix_time_ms() + delay.as_millis() as u64);
@@ -140,12 +152,22 @@ impl Gateway {
         if result.is_err() || !is_stored {
             sleep(FAILURE_DELAY).await;
         }
-        cursor
+        (cursor, latency)
     }
+}
+
+/// Returns the limit of concurrent deliveries after one that started as one of `running_count`, and
+/// took `latency`. It grows by at most half, because a quiet time does not show the capacity.
+fn compute_concurrency(running_count: u32, latency: Duration) -> u32 {
+    let factor = TARGET_LATENCY.div_duration_f64(latency).min(1.5);
+    let limit = (f64::from(running_count) * factor) as u32;
+    limit.clamp(MIN_CONCURRENT_DELIVERIES, MAX_CONCURRENT_DELIVERIES)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     #[test]
@@ -154,6 +176,37 @@ mod tests {
         assert_eq!(parse_secrets(&format!("whsec_{secret}\r\n\nwhsec_{secret}")).unwrap().len(), 2);
         for text in ["", &secret, "whsec_c2hvcnQ=", "whsec_not base64"] {
             assert!(parse_secrets(text).is_err(), "{text}");
+        }
+    }
+
+    /// Returns the longest latency, and the duration, of a burst of 2,000 deliveries.
+    fn simulate_burst(worker_count: usize, service_time: Duration) -> (Duration, Duration) {
+        let mut idle_times = vec![Duration::ZERO; worker_count];
+        let (mut running, mut limit) = (VecDeque::new(), MIN_CONCURRENT_DELIVERIES);
+        let (mut now, mut max_latency, mut due_count) = (Duration::ZERO, Duration::ZERO, 2_000);
+        while due_count > 0 || !running.is_empty() {
+            while due_count > 0 && running.len() < limit as usize {
+                let idle_time = idle_times.iter_mut().min().unwrap();
+                *idle_time = now.max(*idle_time) + service_time;
+                running.push_back((now, *idle_time, limit));
+                due_count -= 1;
+            }
+            let (start, end, running_count) = running.pop_front().unwrap();
+            (now, max_latency) = (end, max_latency.max(end - start));
+            limit = compute_concurrency(running_count, end - start);
+        }
+        (max_latency, now)
+    }
+
+    #[test]
+    fn burst_keeps_a_receiver_busy_and_within_the_timeout() {
+        for (worker_count, service_ms) in [(1, 200), (1, 1_000), (4, 500), (50, 2_000), (200, 100)]
+        {
+            let service_time = Duration::from_millis(service_ms);
+            let (max_latency, duration) = simulate_burst(worker_count, service_time);
+            assert!(max_latency < REQUEST_TIMEOUT, "{worker_count} workers: {max_latency:?}");
+            let limit = service_time * (2_000 / worker_count as u32 + 10);
+            assert!(duration <= limit, "{worker_count} workers: {duration:?}");
         }
     }
 }

@@ -67,11 +67,23 @@ impl Authorization {
         Self(Scope::Cancellation { account, key })
     }
 
+    /// Returns the number of actions that execute if nothing is repeated.
+    pub fn count_actions(&self) -> usize {
+        match &self.0 {
+            Scope::Transfers(actions) => actions.len(),
+            Scope::Withdrawals { rows, .. } => rows.len(),
+            Scope::Cancellation { .. } => 1,
+        }
+    }
+
+    /// The caller checks on the base ledger that a withdrawal's connector is final and unspent.
     pub fn allows_action(&self, action: &Action) -> bool {
         match self.0 {
             Scope::Transfers(ref actions) => actions.contains(action),
             Scope::Withdrawals { ref rows, max_fee } => {
-                action.get_withdrawal().is_some_and(|withdrawal| withdrawal.fee <= max_fee)
+                // The ledger debits a withdrawal whose signature lets nobody pay it.
+                (action.get_withdrawal())
+                    .is_some_and(|it| it.fee <= max_fee && it.verify_connector_signature())
                     && read_row(action).is_some_and(|row| rows.contains(&row))
             }
             Scope::Cancellation { account, key } => {
@@ -98,6 +110,75 @@ mod tests {
         let request =
             Request { key: Some("may".to_owned()), fee, ..Request::new(kind, rows.into()) };
         Authorization::for_payment(Keys::from_seed([0; 32]).get_address(), &request, LIMIT).unwrap()
+    }
+
+    fn build_withdrawal(identity: PaymentIdentity, terms: &Terms, fee: Amount) -> Action {
+        let (key, Payee::Base(destination)) = (Keys::from_seed([3; 32]).payout, terms.payee) else {
+            panic!("the payee is {}; expected a base address", terms.payee);
+        };
+        let outpoint = OutPoint { txid: Txid([3; 32]), vout: 0 };
+        let mut withdrawal = Withdrawal {
+            destination,
+            amount: terms.amount,
+            fee,
+            connector: Connector { outpoint, key: key.get_output_key(), amount: Amount::ZERO },
+            connector_deadline: BaseHeight(9),
+            connector_signature: Signature([0; 64]),
+        };
+        withdrawal.connector_signature =
+            key.sign_sighash_with_entropy(withdrawal.compute_sighash().unwrap(), [0; 32]);
+        let (reference, kind) = (terms.reference.clone(), PaymentKind::Withdraw(withdrawal.into()));
+        Action::Pay(Payment { identity, reference, kind }.into())
+    }
+
+    /// Flips each bit of the encoding of `action`, and returns the results that are still allowed.
+    fn list_allowed_changes(authorization: &Authorization, action: &Action) -> Vec<Action> {
+        assert!(authorization.allows_action(action));
+        let bytes = borsh::to_vec(action).unwrap();
+        let changes = (0..bytes.len() * 8).filter_map(|index| {
+            let mut bytes = bytes.clone();
+            bytes[index / 8] ^= 1 << (index % 8);
+            borsh::from_slice(&bytes).ok()
+        });
+        changes.filter(|action| authorization.allows_action(action)).collect()
+    }
+
+    #[test]
+    fn no_changed_field_of_an_approved_action_moves_or_strands_money() {
+        let (keys, key) = (Keys::from_seed([1; 32]), IdempotencyKey::from_text("may").unwrap());
+        let build_terms = |payee| Terms { payee, amount: Amount(1_500), reference: "rent".into() };
+        let rows = [(); 2].map(|()| build_terms(Payee::Account(keys.get_address())));
+        for action in build_chain(key, Digest::ZERO, &rows) {
+            assert_eq!(list_allowed_changes(&authorize(Kind::Transfer, &rows, None), &action), []);
+        }
+
+        let (rows, max_fee) =
+            ([build_terms(Payee::Base(keys.payout.get_output_key()))], Amount(10));
+        let authorization = authorize(Kind::Withdrawal, &rows, Some(max_fee));
+        for part in derive_rows(key, &rows, LIMIT).unwrap() {
+            let action = build_withdrawal(part.identity.unwrap(), &part.terms, max_fee);
+            let approved = action.get_withdrawal().unwrap();
+            // A lower fee and another deadline can only delay it.
+            for changed in list_allowed_changes(&authorization, &action) {
+                let withdrawal = changed.get_withdrawal().unwrap().clone();
+                assert!(withdrawal.fee <= max_fee && read_row(&changed) == read_row(&action));
+                let connector_deadline = approved.connector_deadline;
+                assert_eq!(
+                    &Withdrawal { fee: max_fee, connector_deadline, ..withdrawal },
+                    approved
+                );
+            }
+        }
+
+        // Another `previous` cancels the same key after another row, or executes nothing.
+        let account = keys.get_address();
+        let marker = build_marker(account, key, Digest::ZERO);
+        for changed in list_allowed_changes(&Authorization::for_cancellation(account, key), &marker)
+        {
+            let Action::Pay(payment) = &changed else { panic!("{changed:?}") };
+            let (_, previous) = payment.identity.get_chain_link().unwrap();
+            assert_eq!(changed, build_marker(account, key, previous));
+        }
     }
 
     #[test]
@@ -134,17 +215,12 @@ mod tests {
         let part =
             derive_rows(IdempotencyKey::from_text("may").unwrap(), &rows, LIMIT).unwrap().remove(1);
         let is_allowed = |identity, destination, amount, fee| {
-            let outpoint = OutPoint { txid: Txid([3; 32]), vout: 0 };
-            let kind = PaymentKind::Withdraw(Box::new(Withdrawal {
-                destination,
+            let terms = Terms {
+                payee: Payee::Base(destination),
                 amount: Amount(amount),
-                fee: Amount(fee),
-                connector: Connector { outpoint, key: other, amount: Amount::ZERO },
-                connector_deadline: BaseHeight(9),
-                connector_signature: Signature([0; 64]),
-            }));
-            let reference = part.terms.reference.clone();
-            authorization.allows_action(&Action::Pay(Payment { identity, reference, kind }.into()))
+                ..part.terms.clone()
+            };
+            authorization.allows_action(&build_withdrawal(identity, &terms, Amount(fee)))
         };
         let identity = part.identity.unwrap();
         assert!(is_allowed(identity, destination, 750, 10));

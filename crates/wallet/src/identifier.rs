@@ -25,6 +25,11 @@ pub(crate) fn parse_transfer_id(id: &str) -> Option<(u64, Salt)> {
     (format_transfer_id(nonce, salt) == id).then_some((nonce, salt))
 }
 
+/// Whether `id` names a transfer by its nonce and salt, so that it can be no key.
+pub fn is_reserved_id(id: &str) -> bool {
+    parse_transfer_id(id).is_some()
+}
+
 /// Whether the wallet has chosen `id` for a payment that no ledger knows under it. As a key in
 /// another store, it would pay again.
 pub(crate) fn is_local_id(id: &str) -> bool {

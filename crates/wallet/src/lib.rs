@@ -44,6 +44,7 @@ pub use base_payment::{BaseFunding, BasePayer};
 pub use client_transport::ClientTransport;
 pub use engine::Engine;
 pub use error::{Error, StoreError};
+pub use identifier::is_reserved_id;
 pub use link::{Link, LinkReport, LinkRequest, LinkState, LinkStatus};
 pub use payment_request::{PaymentRequest, RequestPayment};
 pub use plan::{Plan, Quote};

@@ -148,6 +148,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                          its own wallet directory knows; resume it there, or choose another key"
                     )));
                 }
+                if let Some((nonce, _)) = parse_transfer_id(key) {
+                    Box::pin(self.check_nonce_is_reached(key, nonce)).await?;
+                }
                 self.check_key_spelling(key).await?;
             }
         }

@@ -56,7 +56,23 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     pub(crate) async fn resume_salted(&self, record: &mut Record) -> Result<(), Error> {
         let _lock = self.lock_nonces().await?;
         let nonce = self.refresh_salted(record).await?;
+        if !record.is_finished() {
+            self.check_nonce_is_reached(&record.id, nonce).await?;
+        }
         self.submit_salted(record, nonce, false).await
+    }
+
+    /// The wallet generates no identifier with a future nonce, so a caller has chosen `id`. Its
+    /// submission would hold the lock of the nonces until its timeout, and pay at some later time.
+    pub(crate) async fn check_nonce_is_reached(&self, id: &str, nonce: u64) -> Result<(), Error> {
+        let next_nonce = self.find_next_nonce(&self.transport.read_account(true).await?).await?;
+        if nonce >= next_nonce.saturating_add(NONCE_WINDOW) {
+            return Err(Error::InvalidRequest(format!(
+                "the identifier is {id:?}, whose form is reserved for the transfer with nonce \
+                 {nonce}, and the account's next nonce is {next_nonce}"
+            )));
+        }
+        Ok(())
     }
 
     /// Examines the used nonces of the window, and returns the first that may be unused.

@@ -18,20 +18,20 @@ use tovana_protocol::{Address, Amount};
 use crate::support::{EXECUTABLE, Fixture};
 
 const TIMEOUT: Duration = Duration::from_secs(600);
-const STARTING_BALANCE: u64 = 1_000_000;
+pub const STARTING_BALANCE: u64 = 1_000_000;
 const CALLER_COUNT: usize = 32;
 const PAYMENTS_PER_FAULT: usize = 100;
 
-struct Company {
-    devnet: Devnet,
-    client: Client,
+pub struct Company {
+    pub devnet: Devnet,
+    pub client: Client,
     receiver: WebhookReceiver,
     /// The identifiers that any gateway has answered with status 200.
     accepted_ids: Mutex<BTreeSet<String>>,
 }
 
 impl Company {
-    async fn start(fixture: &Fixture) -> Self {
+    pub async fn start(fixture: &Fixture) -> Self {
         let devnet = Devnet::start(DevnetConfig {
             account_count: 3,
             starting_balance: Amount(STARTING_BALANCE),
@@ -45,17 +45,17 @@ impl Company {
         Self { devnet, client, receiver, accepted_ids: Mutex::default() }
     }
 
-    fn get_address(&self, account_index: u64) -> Address {
+    pub fn get_address(&self, account_index: u64) -> Address {
         self.devnet.config.get_accounts().derive_account_key(account_index).get_address()
     }
 
-    async fn create_gateway(&self, name: &str) -> Gateway {
+    pub async fn create_gateway(&self, name: &str) -> Gateway {
         let (config, receiver) = (&self.devnet.config, &self.receiver);
         let (network_file, directory) = (config.get_network_file(), config.directory.join(name));
         Gateway::create(EXECUTABLE.as_ref(), &network_file, 0, directory, receiver).await.unwrap()
     }
 
-    fn build_order(&self, id: &str, amount: u64) -> Value {
+    pub fn build_order(&self, id: &str, amount: u64) -> Value {
         json!({ "recipient": self.get_address(2), "amount": amount, "reference": id })
     }
 
@@ -111,7 +111,7 @@ impl Company {
 }
 
 /// Repeats the request while the server fails, which an overloaded machine can cause.
-async fn call(
+pub async fn call(
     gateway: &Gateway,
     token: &str,
     method: Method,
@@ -128,23 +128,23 @@ async fn call(
     answer.into_inner().unwrap()
 }
 
-async fn get_value(gateway: &Gateway, path: &str) -> Value {
+pub async fn get_value(gateway: &Gateway, path: &str) -> Value {
     let (status, body) =
         call(gateway, Gateway::READING_TOKEN, Method::GET, path, Value::Null).await;
     assert_eq!(status, 200, "{path}: {body}");
     body
 }
 
-async fn put_value(gateway: &Gateway, path: &str, body: Value) -> (u16, Value) {
+pub async fn put_value(gateway: &Gateway, path: &str, body: Value) -> (u16, Value) {
     call(gateway, Gateway::SPENDING_TOKEN, Method::PUT, path, body).await
 }
 
-async fn wait_for_state(gateway: &Gateway, path: &str, expected: &str) {
+pub async fn wait_for_state(gateway: &Gateway, path: &str, expected: &str) {
     let has_state = async || Ok(get_value(gateway, path).await["state"] == expected);
     wait_until(&format!("{path} is {expected}"), TIMEOUT, has_state).await.unwrap();
 }
 
-async fn wait_for_readiness(gateway: &Gateway, expected: bool) {
+pub async fn wait_for_readiness(gateway: &Gateway, expected: bool) {
     let request = async || gateway.send_request("", Method::GET, "/ready", &Value::Null).await;
     let is_expected = async || Ok((request().await?.0 == 200) == expected);
     wait_until(&format!("readiness is {expected}"), TIMEOUT, is_expected).await.unwrap();

@@ -8,6 +8,7 @@ use axum::routing::{get, post, put};
 use axum::{Extension, Router};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 use tovana_api::ErrorCode;
 use tovana_api::route::Route;
 use tovana_api::server::{Json, Path, Query};
@@ -19,11 +20,13 @@ use crate::customers::Customer;
 use crate::error::{Error, Result};
 use crate::events::Event;
 use crate::joint::{Exchange, ExchangeResult, Proposal};
-use crate::payments::{BaseAddress, Order, Payment, PaymentKind};
+use crate::payments::{ATTEMPT_TIMEOUT, BaseAddress, Order, Payment, PaymentKind};
 use crate::reconciliation::{Day, Reconciliation, ReconciliationEntry};
 use crate::tokens::Token;
 
 const MAX_ID_BYTES: usize = 255;
+/// The time after [`ATTEMPT_TIMEOUT`] for reading the open payment, before the answer is an error.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WAIT_SECONDS: u64 = 60;
 const DEFAULT_PAGE_LENGTH: u32 = 100;
 const MAX_PAGE_LENGTH: u32 = 1_000;
@@ -184,7 +187,11 @@ pub async fn list_reconciliation_entries(
 async fn run_detached(
     task: impl Future<Output = Result<Payment>> + Send + 'static,
 ) -> JsonResult<Payment> {
-    tokio::spawn(task).await.map_err(|error| Error::new(ErrorCode::Internal, error))?.map(Json)
+    let result = timeout(ATTEMPT_TIMEOUT + ANSWER_TIMEOUT, tokio::spawn(task)).await;
+    let message =
+        "the nodes have not answered in time, and the request may still take effect; repeat it";
+    let result = result.map_err(|_| Error::new(ErrorCode::Unavailable, message))?;
+    result.map_err(|error| Error::new(ErrorCode::Internal, error))?.map(Json)
 }
 
 fn check_limit(limit: Option<u32>) -> Result<u32> {

@@ -1,5 +1,6 @@
 //! The router, and the authentication in front of it.
 
+mod client;
 mod handlers;
 mod route;
 
@@ -14,6 +15,7 @@ use axum::routing::{get, post, put};
 use tovana_api::route::OPENAPI_PATH;
 use tovana_api::server::{Json, finish_router};
 
+pub use self::client::build_http_client;
 use self::handlers::build_payment_router;
 use self::route::*;
 use crate::Gateway;

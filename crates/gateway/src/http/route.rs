@@ -167,3 +167,15 @@ pub fn build_openapi_document() -> Value {
     });
     document
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn documented_variants_form_one_enum_for_generated_clients() {
+        let schemas = &build_openapi_document()["components"]["schemas"];
+        assert_eq!(schemas["PaymentState"]["enum"], json!(["open", "paid", "failed"]));
+        assert!(!schemas.to_string().contains(r#""const""#));
+    }
+}

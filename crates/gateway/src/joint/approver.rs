@@ -18,14 +18,15 @@ use tovana_wallet::{Authorization, Kind, Request};
 
 use super::{Exchange, ExchangeResult, Proposal, SigningRequest};
 use crate::error::Error;
-use crate::payments::{Payment, PaymentKind, PaymentState};
+use crate::http::build_http_client;
+use crate::payments::PaymentState;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The base fees may rise between the approval and the signature.
 const FEE_QUOTE_FACTOR: u64 = 2;
-/// Each signed cancellation can cost the account a fee.
-const MAX_CANCELLATION_SIGNATURES: usize = 100;
+/// Each signed cancellation can cost the account a fee, and so can each refunded withdrawal.
+const MAX_SIGNATURES_PER_ACTION: usize = 100;
 
 pub struct Approver {
     gateway_url: Url,
@@ -39,8 +40,8 @@ pub struct Approval {
     /// All that the signatures will allow.
     pub description: String,
     id: String,
-    kind: PaymentKind,
     is_cancellation: bool,
+    max_signature_count: usize,
     authorization: Authorization,
 }
 
@@ -52,7 +53,7 @@ impl Approver {
             matches!(scheme, "http" | "https"),
             "the gateway's URL has the scheme {scheme:?}; expected http or https"
         );
-        let http = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?;
+        let http = build_http_client(&gateway_url, REQUEST_TIMEOUT)?;
         Ok(Self { gateway_url, token, http, client })
     }
 
@@ -100,8 +101,8 @@ impl Approver {
         Ok(Approval {
             description,
             id: id.to_owned(),
-            kind: payment.kind,
             is_cancellation,
+            max_signature_count: MAX_SIGNATURES_PER_ACTION * authorization.count_actions(),
             authorization,
         })
     }
@@ -114,11 +115,7 @@ impl Approver {
         approval: &Approval,
         on_status: impl Fn(&str),
     ) -> anyhow::Result<()> {
-        let &Approval { ref id, kind, is_cancellation, .. } = approval;
-        if is_cancellation {
-            let path = [kind.get_collection(), id, "cancel"];
-            self.send_request::<Payment>(Method::POST, &path, &()).await??;
-        }
+        let &Approval { ref id, is_cancellation, max_signature_count, .. } = approval;
         let (mut signature_part, mut signature_count, mut last_status) = (None, 0, String::new());
         loop {
             let (nonces, commitment) = share.generate_nonces()?;
@@ -145,20 +142,23 @@ impl Approver {
                     return Ok(());
                 }
                 Ok(ExchangeResult { request: Some(request), .. }) => {
-                    signature_count += 1;
                     ensure!(
-                        !is_cancellation || signature_count <= MAX_CANCELLATION_SIGNATURES,
-                        "the gateway has asked for more than {MAX_CANCELLATION_SIGNATURES} cancellations"
+                        signature_count < max_signature_count,
+                        "the gateway has asked for more than {max_signature_count} signatures"
                     );
                     match self.sign_request(share, approval, nonces, request).await? {
                         Ok(part) => {
-                            signature_part = Some(part);
+                            (signature_part, signature_count) = (Some(part), signature_count + 1);
                             continue;
                         }
                         Err(error) => format!("Cannot check the withdrawal's connector: {error}"),
                     }
                 }
                 Ok(ExchangeResult { approval_count, payment, .. }) => match payment.error {
+                    _ if payment.is_cancelling && !is_cancellation => bail!(
+                        "{id:?} is being cancelled, which `tovana joint reject` finishes; request \
+                         the payment again under another identifier after that"
+                    ),
                     _ if approval_count < share.account.threshold.into() => {
                         format!(
                             "Waiting for other signers: {approval_count} of {} are present.",
@@ -215,7 +215,8 @@ impl Approver {
         )?))
     }
 
-    /// A withdrawal whose connector does not exist is debited, and is never paid or refunded.
+    /// The ledger debits a withdrawal whatever its connector. If that does not exist, nobody can
+    /// pay. If it is spent, the ledger can take another withdrawal's Payout for this one's.
     async fn check_connector(
         &self,
         &Connector { outpoint, key, amount }: &Connector,
@@ -223,8 +224,9 @@ impl Approver {
         let transaction = self.client.read_transaction(outpoint.txid).await?;
         let is_valid = transaction.output.get(outpoint.vout as usize)
             == Some(&TxOut::to_key(key, amount).to_bitcoin())
-            && self.client.is_transaction_final(outpoint.txid).await?;
-        let last_error = format!("transaction {} has no such final output", outpoint.txid);
+            && self.client.is_transaction_final(outpoint.txid).await?
+            && self.client.get_spend(outpoint.to_bitcoin()).await?.is_none();
+        let last_error = format!("transaction {} has no such final, unspent output", outpoint.txid);
         is_valid
             .then_some(())
             .ok_or(ClientError::Unavailable { elapsed: Duration::ZERO, last_error })

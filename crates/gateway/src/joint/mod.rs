@@ -7,6 +7,7 @@
 mod approver;
 mod signer;
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use schemars::JsonSchema;
@@ -14,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use tovana_api::ErrorCode;
 use tovana_client::IdempotencyKey;
 use tovana_joint::{Commitments, Encoded};
-use tovana_protocol::{Action, Address};
-use tovana_wallet::{Error as EngineError, Plan, Store as _, Subject};
+use tovana_protocol::{Action, Address, Amount};
+use tovana_wallet::{Error as EngineError, Method, Plan, Store as _, Subject};
 
 pub use self::approver::{Approval, Approver};
 pub use self::signer::{AccountSigner, Coordinator};
@@ -65,10 +66,17 @@ pub struct SigningRequest {
 impl Gateway {
     pub(crate) async fn get_proposal(&self, id: &str) -> Result<Proposal> {
         self.get_coordinator()?;
-        let StoredPayment { payment, order, .. } =
+        let StoredPayment { payment, mut order, .. } =
             self.store.load_payment(id).await?.ok_or_else(|| {
                 Error::new(ErrorCode::NotFound, format_args!("this gateway has no payment {id:?}"))
             })?;
+        // The engine keeps its first quote, which may be above any limit that today's fees give.
+        if let Some(Order::Withdrawal(order)) = &mut order
+            && let Some(record) = self.engine.get_store().load_record(id).await?
+            && let Method::Withdrawal { fee, .. } = record.method
+        {
+            order.fee = order.fee.or(Some(fee).filter(|&fee| fee > Amount::ZERO));
+        }
         Ok(Proposal {
             account: self.get_address(),
             payment: Payment { rows: Vec::new(), ..payment },
@@ -95,7 +103,13 @@ impl Gateway {
         let is_idle = exchange.signature_part.is_none();
         let request = coordinator.accept_exchange(subject, exchange)?;
         if is_idle && coordinator.check_approvals(subject).is_ok() {
-            self.signal_driver(id, Signal::Retry);
+            // A cancellation cannot be undone, so it starts only when enough signers are present.
+            if subject.is_cancellation && !payment.is_cancelling {
+                self.store.request_cancellation(id).await?;
+                self.signal_driver(id, Signal::Cancel);
+            } else {
+                self.signal_driver(id, Signal::Retry);
+            }
         }
         let request = request.await;
         Ok(ExchangeResult {
@@ -105,11 +119,19 @@ impl Gateway {
         })
     }
 
-    /// The gateway's own seed can spend a link and the coins of a deposit, with no approval.
     pub(crate) fn check_joint_kind(&self, kind: PaymentKind) -> Result<()> {
-        if self.coordinator.is_some() && matches!(kind, PaymentKind::Link | PaymentKind::Deposit) {
+        match kind {
+            PaymentKind::Link | PaymentKind::Deposit => self.check_unshared_key(kind),
+            PaymentKind::Payment | PaymentKind::Batch | PaymentKind::Withdrawal => Ok(()),
+        }
+    }
+
+    /// Guards each `feature` that puts money under a key of the gateway's own seed, which could
+    /// spend it with no approval.
+    pub(crate) fn check_unshared_key(&self, feature: impl Display) -> Result<()> {
+        if self.coordinator.is_some() {
             let message =
-                format!("a joint account makes no {kind}; use the gateway of an ordinary wallet");
+                format!("a joint account has no {feature}; use the gateway of an ordinary wallet");
             return Err(Error::new(ErrorCode::InvalidOperation, message));
         }
         Ok(())

@@ -14,7 +14,7 @@ use tovana_api::ErrorCode;
 use tovana_client::IdempotencyKey;
 use tovana_wallet::{Error as EngineError, Outcome, Plan, Transport as _};
 
-use super::{Order, Payment, PaymentKind, PaymentState};
+use super::{Order, Payment, PaymentKind, PaymentState, lacks_funds};
 use crate::Gateway;
 use crate::error::{Error, Result};
 use crate::store::StoredPayment;
@@ -177,6 +177,10 @@ impl Gateway {
             {
                 last.clone().into_failed(Some(error.into()))
             }
+            // The checks have not reported the rows that an interrupted attempt has paid.
+            Err(error) if last.kind == PaymentKind::Batch && lacks_funds(&error) => {
+                Payment { error: Some(error.into()), ..self.refresh_batch_rows(&last).await }
+            }
             Err(error) => Payment { error: Some(error.into()), ..last.clone() },
         };
         let (is_open, created_ms) = (payment.is_open(), last.created_ms);
@@ -189,6 +193,13 @@ impl Gateway {
             self.monitor.record_payment(&payment);
         }
         Ok(is_open && !payment.is_collectable())
+    }
+
+    /// Returns `last` unchanged unless the engine knows all of its rows.
+    async fn refresh_batch_rows(&self, last: &Payment) -> Payment {
+        let report = Box::pin(self.engine.lookup(&last.id)).await;
+        let found = report.map(|report| Payment::from_record(last.kind, &report.record));
+        found.ok().filter(|it| it.summary.amount == last.summary.amount).unwrap_or(last.clone())
     }
 
     async fn pay_order(

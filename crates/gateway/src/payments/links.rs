@@ -59,9 +59,7 @@ impl Gateway {
         token: Token,
         StoredPayment { payment, token_digest, .. }: StoredPayment,
     ) -> Result<Payment> {
-        let has_limit = token.max_amount.or(token.daily_limit).is_some();
-        let is_allowed = !token.is_read_only && (!has_limit || token.digest == token_digest);
-        if !is_allowed || !payment.is_collectable() {
+        if !token.controls_payment(token_digest) || !payment.is_collectable() {
             return Ok(payment);
         }
         let link = self.engine.get_link(&self.engine.lookup(&payment.id).await?.record);

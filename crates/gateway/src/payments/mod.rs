@@ -8,11 +8,14 @@ mod view;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tovana_api::ErrorCode;
+use tovana_client::IdempotencyKey;
 use tovana_platform::time::get_unix_time_ms;
 use tovana_protocol::Amount;
-use tovana_wallet::{Error as EngineError, Kind, Outcome, Plan, Quote, Record};
+use tovana_wallet::{
+    Error as EngineError, Kind, Outcome, Plan, Quote, Record, State, Transport as _, is_reserved_id,
+};
 
 pub use self::driver::{Drivers, Signal};
 pub use self::order::*;
@@ -23,7 +26,7 @@ use crate::store::{Insertion, StoredPayment};
 use crate::tokens::Token;
 
 /// How long a request waits for the side ledger, before it answers `open`.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The store is polled, because another process may share it.
 const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,6 +38,7 @@ impl Gateway {
         id: String,
         order: Order,
     ) -> Result<Payment> {
+        let deadline = Instant::now() + ATTEMPT_TIMEOUT;
         let (stored, plan) = match self.store.load_payment(&id).await? {
             Some(stored) => (stored, None),
             None => self.accept_order(token, &id, &order).await?,
@@ -45,7 +49,7 @@ impl Gateway {
         check_kind(&stored.payment, order.get_kind(), ErrorCode::IdempotencyKeyReused)?;
         let signal =
             plan.map_or(Signal::Retry, |plan| Signal::Start(Box::new((stored.clone(), plan))));
-        self.add_link_code(token, self.wait_for_attempt(stored, signal).await).await
+        self.add_link_code(token, self.wait_for_attempt(stored, signal, deadline).await).await
     }
 
     /// Returns a plan unless a concurrent request has stored the payment first.
@@ -57,9 +61,23 @@ impl Gateway {
     ) -> Result<(StoredPayment, Option<Plan>)> {
         self.check_joint_kind(order.get_kind())?;
         order.check_row_count()?;
-        check_outflow(token, order.compute_outflow())?;
+        check_outflow(token, order.compute_outflow(1))?;
         self.drivers.check_room()?;
-        let plan = order.prepare(&self.engine, id).await?;
+        let plan = match order.prepare(&self.engine, id).await {
+            Err(error)
+                if lacks_funds(&error)
+                    && let Order::Batch(batch) = order =>
+            {
+                let row_count = batch.rows.len() as u64;
+                return self.accept_begun_batch(token, id, order, row_count, error).await;
+            }
+            result => result?,
+        };
+        // An earlier release may have paid under such an identifier, and a repeat must say so.
+        if !plan.get_rows().iter().all(|row| matches!(row.state, State::Paid(_))) {
+            check_unreserved(id)?;
+        }
+        check_outflow(token, order.compute_outflow(plan.get_rows().len()))?;
         let Quote { total, max_fee, merge_fee, .. } = plan.quote;
         let cost = match order {
             Order::Deposit(_) => {
@@ -73,6 +91,30 @@ impl Gateway {
         let (stored, is_new) =
             self.insert_payment(token, cost, payment, Some(order.clone())).await?;
         Ok((stored, is_new.then_some(plan)))
+    }
+
+    /// A batch that lacks funds is refused with `error`, unless another copy of the wallet has paid
+    /// some of its rows. Only a stored batch shows those, and can be cancelled.
+    async fn accept_begun_batch(
+        &self,
+        token: Token,
+        id: &str,
+        order: &Order,
+        row_count: u64,
+        error: EngineError,
+    ) -> Result<(StoredPayment, Option<Plan>)> {
+        let key = IdempotencyKey::from_text(id)?;
+        if self.engine.get_transport().read_key(key).await?.record.is_none() {
+            return Err(error.into());
+        }
+        let mut payment = Payment::from_id(order.get_kind(), id);
+        payment.summary.amount = order.compute_outflow(1);
+        // Each row may add its key and its recipient to the state.
+        let fees = self.get_client().get_rules().get_fees();
+        let row_fee = fees.transfer_fee.0.saturating_add(fees.record_fee.0.saturating_mul(2));
+        let cost =
+            (payment.summary.amount).saturating_add(Amount(row_fee.saturating_mul(row_count)));
+        Ok((self.insert_payment(token, cost, payment, Some(order.clone())).await?.0, None))
     }
 
     /// Returns the stored payment, and whether it is new.
@@ -106,12 +148,15 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Payment> {
         let deadline = Instant::now() + wait;
-        while let Some(stored) = self.store.load_payment(id).await? {
-            check_kind(&stored.payment, kind, ErrorCode::NotFound)?;
-            if !stored.payment.is_open() || Instant::now() >= deadline {
-                return self.add_link_code(token, stored).await;
-            }
+        // Reading a batch's rows takes the store's only reader for milliseconds, so a poll omits them.
+        while Instant::now() < deadline
+            && self.store.load_summary(id).await?.is_some_and(|it| it.kind == kind && it.is_open())
+        {
             sleep_until(deadline.min(Instant::now() + WAIT_POLL_INTERVAL)).await;
+        }
+        if let Some(stored) = self.store.load_payment(id).await? {
+            check_kind(&stored.payment, kind, ErrorCode::NotFound)?;
+            return self.add_link_code(token, stored).await;
         }
         self.lookup_payment(kind, id).await?.ok_or_else(|| {
             let message = format!("neither this gateway nor the ledger has the {kind} {id:?}");
@@ -158,6 +203,7 @@ impl Gateway {
         kind: PaymentKind,
         id: String,
     ) -> Result<Payment> {
+        let deadline = Instant::now() + ATTEMPT_TIMEOUT;
         let mut stored = match self.store.load_payment(&id).await? {
             Some(stored) => stored,
             None => match self.lookup_payment(kind, &id).await? {
@@ -175,10 +221,16 @@ impl Gateway {
         };
         check_kind(&stored.payment, kind, ErrorCode::NotFound)?;
         if stored.payment.is_open() && !stored.payment.is_cancelling {
+            if !token.controls_payment(stored.token_digest) {
+                let message = format!(
+                    "another token has created {id:?}, and a token with a limit cancels only its own"
+                );
+                return Err(Error::new(Code::Forbidden, message));
+            }
             self.store.request_cancellation(&id).await?;
             stored.payment.is_cancelling = true;
         }
-        Ok(self.wait_for_attempt(stored, Signal::Cancel).await.payment)
+        Ok(self.wait_for_attempt(stored, Signal::Cancel, deadline).await.payment)
     }
 
     async fn accept_cancellation(
@@ -187,6 +239,7 @@ impl Gateway {
         kind: PaymentKind,
         id: &str,
     ) -> Result<StoredPayment> {
+        check_unreserved(id)?;
         self.check_joint_kind(kind)?;
         self.drivers.check_room()?;
         let fees = self.get_client().get_rules().get_fees();
@@ -200,6 +253,7 @@ impl Gateway {
         self: &Arc<Self>,
         stored: StoredPayment,
         signal: Signal,
+        deadline: Instant,
     ) -> StoredPayment {
         let payment = &stored.payment;
         if !payment.is_open() {
@@ -209,7 +263,7 @@ impl Gateway {
         if payment.kind.waits_for_base_blocks() && !payment.is_cancelling {
             return stored;
         }
-        timeout(ATTEMPT_TIMEOUT, attempts.changed()).await.ok();
+        timeout_at(deadline, attempts.changed()).await.ok();
         self.store.load_payment(&payment.id).await.ok().flatten().unwrap_or(stored)
     }
 }
@@ -221,6 +275,20 @@ fn check_kind(payment: &Payment, expected: PaymentKind, code: ErrorCode) -> Resu
         true => Ok(()),
         false => Err(Error::new(code, format_args!("{id:?} is a {kind}; expected a {expected}"))),
     }
+}
+
+/// The engine takes such an identifier for one that it has generated, and not for a key.
+fn check_unreserved(id: &str) -> Result<()> {
+    match is_reserved_id(id) {
+        false => Ok(()),
+        true => Err(Error::from_malformed(format_args!(
+            "id is {id:?}; the form transfer-NUMBER-HEX, with 32 hexadecimal digits, is reserved"
+        ))),
+    }
+}
+
+fn lacks_funds(error: &EngineError) -> bool {
+    error.get_code() == Some(ErrorCode::InsufficientBalance)
 }
 
 /// It needs no ledger, so a request above a limit gets this error whatever the balance is.

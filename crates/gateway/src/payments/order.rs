@@ -104,15 +104,19 @@ impl Order {
         Ok(())
     }
 
-    /// Returns what a token's `max_amount` limits. A deposit's amount stays with the account.
-    pub fn compute_outflow(&self) -> Amount {
+    /// Returns what a token's `max_amount` limits. A deposit's amount stays with the account. Each
+    /// of a withdrawal's `part_count` parts pays the fee.
+    pub fn compute_outflow(&self, part_count: usize) -> Amount {
         match self {
             Self::Transfer(order) => order.amount,
             Self::Link(order) => order.amount,
             Self::Batch(order) => {
                 order.rows.iter().map(|row| row.amount).fold(Amount::ZERO, Amount::saturating_add)
             }
-            Self::Withdrawal(order) => order.amount.saturating_add(order.fee.unwrap_or_default()),
+            Self::Withdrawal(order) => {
+                let fee = order.fee.unwrap_or_default().0.saturating_mul(part_count as u64);
+                order.amount.saturating_add(Amount(fee))
+            }
             Self::Deposit(order) => order.max_fee.unwrap_or_default(),
         }
     }

@@ -160,17 +160,6 @@ impl PaymentRow {
 }
 
 impl PaymentKind {
-    /// Returns the segment of its routes' paths.
-    pub fn get_collection(self) -> &'static str {
-        match self {
-            Self::Payment => "payments",
-            Self::Batch => "batches",
-            Self::Withdrawal => "withdrawals",
-            Self::Deposit => "deposits",
-            Self::Link => "links",
-        }
-    }
-
     pub fn waits_for_base_blocks(self) -> bool {
         matches!(self, Self::Withdrawal | Self::Deposit)
     }

@@ -255,6 +255,8 @@ fn charge_token(
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use futures::future::join_all;
 
     use super::*;
@@ -279,5 +281,48 @@ mod tests {
         assert_eq!(results.into_iter().filter(|&it| it).count(), 3);
         assert!(!is_inserted(50, start_ms + 24 * HOUR_MS).await);
         assert!(is_inserted(50, start_ms + 25 * HOUR_MS).await);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the second copy exceeds the limit")]
+    async fn daily_limit_holds_across_two_copies_of_a_gateway() {
+        for (id, expected) in [("first", true), ("second", false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let payment = Payment::from_id(PaymentKind::Payment, id);
+            let stored = StoredPayment { payment, order: None, token_digest: [1; 32] };
+            let store = Store::open(directory.path()).unwrap();
+            let insertion = store.insert_payment(stored, Amount(60), Some(Amount(100))).await;
+            let is_inserted = matches!(insertion.unwrap(), Insertion::Inserted);
+            assert_eq!(is_inserted, expected, "the {id} copy exceeds the limit");
+        }
+    }
+
+    #[tokio::test]
+    async fn backup_that_is_copied_over_a_crashed_directory_opens_as_it_was_saved() {
+        let [live, backup, crashed] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let copy_files = |source: &Path, target: &Path| {
+            let paths = std::fs::read_dir(source).unwrap().map(|it| it.unwrap().path());
+            for path in paths.filter(|path| path.is_file()) {
+                std::fs::copy(&path, target.join(path.file_name().unwrap())).unwrap();
+            }
+        };
+        let insert_payment = async |store: &Store, id: &str| {
+            let payment = Payment::from_id(PaymentKind::Payment, id);
+            let stored = StoredPayment { payment, order: None, token_digest: [1; 32] };
+            store.insert_payment(stored, Amount::ZERO, None).await.unwrap();
+        };
+        // The runtime's end waits for the blocking task that holds the last handle.
+        let path = live.path().to_owned();
+        let fill_store = move || {
+            let runtime = tokio::runtime::Runtime::new().unwrap();
+            runtime.block_on(insert_payment(&Store::open(&path).unwrap(), "saved"));
+        };
+        tokio::task::spawn_blocking(fill_store).await.unwrap();
+        copy_files(live.path(), backup.path());
+        let store = Store::open(live.path()).unwrap();
+        insert_payment(&store, "later").await;
+        copy_files(live.path(), crashed.path());
+        copy_files(backup.path(), crashed.path());
+        assert_eq!(Store::open(crashed.path()).unwrap().list_open_ids().await.unwrap(), ["saved"]);
     }
 }

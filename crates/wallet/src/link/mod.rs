@@ -93,6 +93,12 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
             call.check_unreported(is_equal).await?;
         }
         let id = key.unwrap_or_else(|| format!("{LINK_PREFIX}{}", call.generate_salt()));
+        // Only a funding with a key shows its link.
+        if crate::is_reserved_id(&id) {
+            return Err(Error::InvalidRequest(format!(
+                "the identifier is {id:?}, whose form is reserved for transfers without a name"
+            )));
+        }
         let network_id = self.transport.get_network_id();
         let link = Link::derive(&self.signer, network_id, IdempotencyKey::from_text(&id)?, amount);
         let (payee, reference) =

@@ -149,16 +149,17 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let try_reserve = || {
             let nonces = &self.engine.pipeline.nonces;
             let mut locked = nonces.lock();
-            if let Some((account, _)) = locked.get_available()
-                && is_checked
-                && account.balance < required
-            {
-                return Err(ClientError::InsufficientBalance {
-                    balance: account.balance,
-                    required,
-                });
-            }
-            let reservation = locked.reserve(min_nonce, &debits);
+            let balance = locked.get_available().map(|(account, _)| account.balance);
+            let reservation = match balance {
+                Some(balance) if balance >= required => locked.reserve(min_nonce, &debits),
+                Some(balance) if is_checked => {
+                    return Err(ClientError::InsufficientBalance { balance, required });
+                }
+                None if is_checked => locked.reserve(min_nonce, &debits),
+                // A signed withdrawal may have executed unseen, so it is sent without known funds.
+                // The balance then stays available to others.
+                _ => locked.reserve(min_nonce, &vec![Amount::ZERO; debits.len()]),
+            };
             Ok(ReservationGuard { nonces, first_free: reservation.nonces.start, reservation })
         };
         if let Ok(guard) = try_reserve() {

@@ -34,6 +34,19 @@ struct Connections {
     writer: Mutex<Connection>,
     /// Writes that wait during another's sync share the next one.
     write_queue: Mutex<Vec<QueuedWrite>>,
+    /// It is the last field, so it is dropped after the connections.
+    _wal_file: WalFile,
+}
+
+/// Leaves an empty WAL file where SQLite has deleted its own. A backup of the directory then has
+/// one, and replaces that of a later crash, which SQLite would apply to the older database.
+struct WalFile(PathBuf);
+
+impl Drop for WalFile {
+    fn drop(&mut self) {
+        // The file exists while another connection is open.
+        File::options().write(true).create_new(true).mode(0o600).open(&self.0).ok();
+    }
 }
 
 impl Database {
@@ -157,6 +170,7 @@ impl Connections {
             writer: writer.into(),
             read_queue: Mutex::default(),
             write_queue: Mutex::default(),
+            _wal_file: WalFile(directory.join(format!("{file_name}-wal"))),
         })
     }
 
