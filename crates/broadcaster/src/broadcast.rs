@@ -30,6 +30,9 @@ pub struct Broadcast {
     /// What a Reject protects. It multiplies `weight` for half of the fees, and decides which Rejects
     /// are offered once some are outbid. It is at least 1, and like `weight` it is not stored.
     pub value: u64,
+    /// Marks a move that defends a watcher's own Claims. Anyone can start such a game for a bond, and
+    /// its loss takes no vault, so it leaves the coins for the watcher's challenges. It is not stored.
+    pub is_defence: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +52,7 @@ impl Broadcast {
             fee_cap: None,
             weight: 1,
             value: 1,
+            is_defence: false,
         }
     }
 

@@ -20,7 +20,8 @@ use crate::driver::{Driver, Request};
 use crate::machine::{Event, FeeMachine, PostId};
 use crate::store::Store;
 use crate::{
-    Broadcast, BroadcasterStatus, Outcome, Post, PostHandle, PostState, SlotForecast, Weights,
+    Broadcast, BroadcasterStatus, Outcome, Post, PostHandle, PostState, Reserves, SlotForecast,
+    Weights,
 };
 
 /// A hung disk delays the caller's next move by no more than this.
@@ -167,6 +168,10 @@ impl Broadcaster {
     /// Frees the coins of a transaction from [`Self::fund`] that will never be broadcast.
     pub fn release(&self, transaction: &Transaction) {
         self.send_request(Request::Event(Event::Release(transaction.clone())));
+    }
+
+    pub fn set_reserves(&self, reserves: Reserves) {
+        self.send_request(Request::Event(Event::Reserves(reserves)));
     }
 
     pub fn start_forecast(&self) -> SlotForecast {

@@ -13,6 +13,7 @@ mod driver;
 mod forecast;
 pub mod machine;
 mod post;
+mod reserves;
 mod status;
 mod store;
 #[cfg(feature = "testing")]
@@ -24,5 +25,6 @@ pub use broadcaster::Broadcaster;
 pub use class::Class;
 pub use forecast::SlotForecast;
 pub use post::{Bidding, Post, PostError, PostHandle, PostState};
+pub use reserves::{DisputeExposure, Reserves};
 pub use status::{BroadcastFailure, BroadcasterStatus};
 pub use weights::Weights;

@@ -37,12 +37,23 @@ pub struct Post {
     pub fee_cap: Option<Amount>,
     /// Offered even while blocks have room, for an early position in the block.
     pub min_fee: Amount,
+    /// What it may take from [`Reserves::posts`](crate::Reserves::posts) if the other coins are too few.
+    pub reserved_fee: Amount,
 }
 
 impl Post {
     pub fn new(class: Class, inputs: Vec<(TxIn, TxOut)>, outputs: Vec<TxOut>) -> Self {
-        let (bidding, min_fee) = (Bidding::ByClass, Amount::ZERO);
-        Self { inputs, outputs, deadline: None, class, bidding, fee_cap: None, min_fee }
+        let (bidding, min_fee, reserved_fee) = (Bidding::ByClass, Amount::ZERO, Amount::ZERO);
+        Self {
+            inputs,
+            outputs,
+            deadline: None,
+            class,
+            bidding,
+            fee_cap: None,
+            min_fee,
+            reserved_fee,
+        }
     }
 
     pub fn from_outputs(class: Class, outputs: Vec<TxOut>) -> Self {
@@ -66,6 +77,11 @@ impl Post {
     #[must_use]
     pub fn with_min_fee(self, min_fee: Amount) -> Self {
         Self { min_fee, ..self }
+    }
+
+    #[must_use]
+    pub fn with_reserved_fee(self, reserved_fee: Amount) -> Self {
+        Self { reserved_fee, ..self }
     }
 
     #[must_use]

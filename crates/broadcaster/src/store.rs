@@ -125,6 +125,7 @@ fn decode_broadcast(record: Record, priority: Option<&Priority>) -> Result<Broad
         fee_cap: priority.and_then(|priority| priority.fee_cap).map(Amount::from_sat),
         weight: 1,
         value: 1,
+        is_defence: false,
     })
 }
 

@@ -73,6 +73,34 @@ impl Bid {
         self.is_delivered = false;
     }
 
+    /// Adjusts the rate that [`Self::renew`] chose for a move, while moves take `slot_count` slots.
+    ///
+    /// An attacker pays for a whole block to raise all moves at once. So above `free_rate`, the more
+    /// moves there are, the slower they rise: one doubles, and 40 rise by 3/8, which costs the
+    /// attacker ten times what they then pay. Below it they quadruple, which makes up for that time.
+    pub fn pace_move(
+        &mut self,
+        previous: &Self,
+        market: &Market,
+        slot_count: u64,
+        (free_rate, ceiling): (u64, u64),
+    ) {
+        let has_missed = self.missed_block_count > previous.missed_block_count;
+        let scale_rate =
+            |rate: u64| rate.saturating_mul(3) / u64::from(2 + slot_count.max(2).ilog2());
+        // Half of a block has paid the median.
+        let (rate, proven_rate) = (previous.rate.unwrap_or(0), market.get_median_rate() / 2);
+        let max_rate = match has_missed {
+            true => rate.saturating_add(scale_rate(rate.max(proven_rate)).max(1)),
+            false => rate.max(scale_rate(proven_rate)),
+        };
+        let min_rate = match has_missed && market.has_outbid(rate) {
+            true => rate.saturating_mul(4).min(free_rate).min(ceiling),
+            false => 0,
+        };
+        self.rate = self.rate.map(|rate| rate.min(max_rate.max(free_rate)).max(min_rate));
+    }
+
     /// Lets the current block's bid be chosen again.
     pub fn reopen(&mut self) {
         (self.rate, self.height) = (None, None);
@@ -84,7 +112,7 @@ impl Bid {
         let is_outbid = market.has_outbid(rate);
         let (doubled, median_rate) =
             (rate.saturating_mul(2).max(1), round_up(market.get_median_rate()));
-        let waits_in_tie = market.clearing_rate == Some(rate)
+        let waits_in_tie = market.get_outbid_rate() == Some(rate)
             && !self.missed_block_count.is_multiple_of(TIE_INTERVAL_BLOCKS);
         match terms.class {
             Class::Move if is_outbid || self.is_delivered => doubled.max(compute_move_rate(market)),
@@ -140,6 +168,8 @@ mod tests {
             value: 1,
             min_rate: 0,
             max_rate: u64::MAX,
+            reserved_fee: 0,
+            is_defence: false,
         }
     }
 

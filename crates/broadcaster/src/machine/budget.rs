@@ -6,14 +6,20 @@ use bitcoin::TxOut;
 use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_amounts, sum_coins};
 
 use super::FeeMachine;
+use super::queue::{JobId, Terms};
 use super::sharing::count_slots;
 use crate::class::ByClass;
-use crate::{Class, Weights};
+use crate::{Class, Reserves, Weights};
 
 /// The reserve covers what is pending at this multiple of the current fee rate.
 const RESERVE_FACTOR: u64 = 4;
 /// After a round of 64 Payouts, the routine allowance must still cover a Claim and its fee child.
 const REPAYMENT_SLOT_COUNT: u64 = 512;
+/// Once a tier has spent its coins, it still has this fraction of those above two thirds of
+/// [`Reserves::disputes`]. With no fee at all, full blocks would give away each small vault, and would
+/// keep out the repayments that restore the reserves.
+const RESIDUAL_REJECT_DIVISOR: u64 = 256;
+const RESIDUAL_FEE_DIVISOR: u64 = 4_096;
 
 pub(super) fn sum_outputs<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
     sum_amounts(outputs.into_iter().map(|output| output.value)).to_sat()
@@ -24,17 +30,41 @@ pub fn compute_fixed_reserve(min_reserve: u64, peak_total: u64) -> u64 {
     if peak_total < min_reserve { peak_total / 2 } else { min_reserve }
 }
 
-/// Returns the liquidity that a watcher keeps from exits, so that it can still raise its bids.
-///
-/// Outbidding a move costs about 300 times its sender's coins, and outbidding the largest flood of
-/// Rejects about as much as those coins (journal/padded-claims.md).
-pub fn compute_bid_reserve(max_vault_amount: u64) -> u64 {
-    max_vault_amount
+/// How much of the reserves a fee may take. Each leaves more than the one before it, so that no
+/// attack on one kind of transaction leaves a more valuable kind without coins.
+#[derive(Clone, Copy)]
+pub(super) enum Tier {
+    /// A presigned move of a challenger. It leaves nothing.
+    Game,
+    /// A Reject that bids for a vault of this value. It leaves a third of [`Reserves::disputes`], or
+    /// up to two thirds if the vault is small.
+    VaultReject(u64),
+    /// A lease, a demand or a seal. It leaves half.
+    MovePost,
+    /// A defence, or a Reject that bids more than its vault justifies. It leaves five sixths.
+    Provoked,
+    /// It leaves all of it.
+    ReservedPost,
+    /// It also leaves [`Reserves::posts`].
+    Ordinary,
+}
+
+impl Tier {
+    /// Returns the first tier that the job's offer may use. A defence can share one with another move.
+    pub fn from_job(id: JobId, terms: &Terms) -> Self {
+        match terms.class {
+            Class::Move if matches!(id, JobId::Broadcast(_)) => Self::Game,
+            Class::Move => Self::MovePost,
+            Class::Reject => Self::VaultReject(terms.value),
+            Class::Exit | Class::Routine if terms.reserved_fee > 0 => Self::ReservedPost,
+            Class::Exit | Class::Routine => Self::Ordinary,
+        }
+    }
 }
 
 pub(super) struct Budget {
     /// The wallet once its funded transactions have confirmed.
-    total: u64,
+    pub total: u64,
     /// The coins that fit in one transaction.
     spendable: u64,
     /// What all unconfirmed posts pay out, and what the signed ones do.
@@ -44,6 +74,10 @@ pub(super) struct Budget {
     min_reserve: u64,
     /// The part of `min_reserve` that is enforced. A node that never had it must still pay fees.
     fixed_reserve: u64,
+    /// The enforced part of each, in the same way.
+    reserves: Reserves,
+    /// What the node has paid for Rejects and defences since its start.
+    provoked_fees: u64,
     pending_reserves: ByClass<u64>,
     /// Not paid out, because it pays for the transactions that bring the capital back.
     repayment_reserve: u64,
@@ -75,6 +109,7 @@ impl FeeMachine {
             }
         }
         let slot_reserve = self.market.get_median_rate().max(1).saturating_mul(RESERVE_FACTOR);
+        let disputes = compute_fixed_reserve(self.reserves.disputes, self.peak_total);
         Budget {
             total: sum_coins(&coins).to_sat().saturating_add(change),
             spendable: sum_coins(&coins[..coins.len().min(MAX_SELECTED_COINS)]).to_sat(),
@@ -82,7 +117,12 @@ impl FeeMachine {
             offered_value,
             offered_fees,
             min_reserve: self.min_reserve,
-            fixed_reserve: compute_fixed_reserve(self.min_reserve, self.wallet.peak_total),
+            fixed_reserve: compute_fixed_reserve(self.min_reserve, self.peak_total),
+            reserves: Reserves {
+                disputes,
+                posts: compute_fixed_reserve(self.reserves.posts, self.peak_total - disputes),
+            },
+            provoked_fees: self.queue.provoked_fees,
             repayment_reserve: (self.market.get_median_rate().saturating_mul(REPAYMENT_SLOT_COUNT))
                 .max(self.min_reserve / 4),
             pending_reserves: ByClass::from_fn(|class| {
@@ -114,27 +154,54 @@ impl Budget {
         self.total.saturating_sub(self.offered_value).saturating_sub(fees)
     }
 
-    /// Returns what `class` can still spend without touching the reserve of a higher one.
-    pub fn get_share(&self, class: Class) -> u64 {
-        let reserve = match class {
-            Class::Move => 0,
-            Class::Reject => {
-                self.pending_reserves[Class::Move].saturating_add(self.fixed_reserve / 2)
-            }
-            Class::Exit | Class::Routine => {
-                self.pending_reserves.sum_through(Class::Reject).saturating_add(self.fixed_reserve)
-            }
+    /// Returns what `tier` can still spend.
+    pub fn get_share(&self, tier: Tier) -> u64 {
+        self.compute_share(self.get_balance(), tier)
+    }
+
+    /// The same, if `class` had offered nothing.
+    pub fn get_class_coins(&self, class: Class, tier: Tier) -> u64 {
+        self.compute_share(self.get_balance().saturating_add(self.offered_fees[class]), tier)
+    }
+
+    fn compute_share(&self, balance: u64, tier: Tier) -> u64 {
+        let (Reserves { disputes, posts }, sixth) = (self.reserves, self.reserves.disputes / 6);
+        let compute_reject_coins = |reserve: u64| {
+            (balance.saturating_sub(self.pending_reserves[Class::Move]))
+                .saturating_sub(reserve.max(self.fixed_reserve / 2))
         };
-        self.get_balance().saturating_sub(reserve)
+        let compute_fee_coins = |reserve: u64| {
+            (balance.saturating_sub(self.pending_reserves.sum_through(Class::Reject)))
+                .saturating_sub(reserve.max(self.fixed_reserve))
+        };
+        let residual_fees = compute_fee_coins(4 * sixth) / RESIDUAL_FEE_DIVISOR;
+        match tier {
+            Tier::Game => balance,
+            Tier::VaultReject(value) => {
+                compute_reject_coins(4 * sixth - value.min(disputes) / 6 * 2)
+            }
+            Tier::MovePost => balance.saturating_sub(3 * sixth),
+            // Together these take at most half, however many rounds of Claims or games there are.
+            Tier::Provoked => compute_reject_coins(5 * sixth)
+                .min(compute_reject_coins(0).saturating_sub(self.provoked_fees) / 2)
+                .max(compute_reject_coins(4 * sixth) / RESIDUAL_REJECT_DIVISOR),
+            Tier::ReservedPost => compute_fee_coins(disputes).max(residual_fees),
+            Tier::Ordinary => compute_fee_coins(disputes).saturating_sub(posts).max(residual_fees),
+        }
+    }
+
+    /// The minimum reserve is for fees, so not even a demand's price comes out of it.
+    pub fn get_payable_value(&self, tier: Tier) -> u64 {
+        self.get_share(tier).min(self.get_fundable_value().saturating_sub(self.fixed_reserve))
     }
 
     /// Returns the fees that `class` may offer for one block. It leaves most of its share for later.
-    pub fn compute_block_allowance(&self, class: Class) -> u64 {
+    pub fn compute_block_allowance(&self, class: Class, tier: Tier) -> u64 {
         let divisor = match class {
             Class::Move | Class::Reject | Class::Exit => 2,
             Class::Routine => 64,
         };
-        self.get_share(class).saturating_add(self.offered_fees[class]) / divisor
+        self.get_class_coins(class, tier) / divisor
     }
 
     pub fn get_fundable_value(&self) -> u64 {
@@ -173,7 +240,7 @@ mod tests {
     fn node_that_never_held_the_reserve_keeps_half_of_its_peak() {
         let fixed_reserves = [600, 999, 1_000, 5_000].map(|peak_total| {
             let mut machine = build_machine();
-            machine.wallet.peak_total = peak_total;
+            machine.peak_total = peak_total;
             machine.compute_budget().fixed_reserve
         });
         assert_eq!(fixed_reserves, [300, 499, 1_000, 1_000]);
@@ -202,8 +269,10 @@ mod tests {
             pending_reserves: ByClass::from_fn(|_| 20),
             ..build_machine().compute_budget()
         };
-        assert_eq!(Class::ALL.map(|class| budget.get_share(class)), [9_000, 8_480, 7_960, 7_960]);
-        let allowances = Class::ALL.map(|class| budget.compute_block_allowance(class));
+        let tiers = [Tier::Game, Tier::VaultReject(1), Tier::Ordinary, Tier::Ordinary];
+        assert_eq!(tiers.map(|tier| budget.get_share(tier)), [9_000, 8_480, 7_960, 7_960]);
+        let allowances =
+            Class::ALL.map(|class| budget.compute_block_allowance(class, tiers[class as usize]));
         assert_eq!(allowances, [4_550, 4_290, 4_030, 125]);
         assert_eq!(budget.get_fundable_value(), 8_960);
         assert_eq!(budget.compute_required_reserve(), 1_080);

@@ -8,7 +8,7 @@ use tovana_protocol::BaseHeight;
 
 use super::CoinIndex;
 use super::market::MEDIAN_SLOT_COUNT;
-use crate::{Broadcast, Class, Outcome, Post, PostState, Weights};
+use crate::{Broadcast, Class, Outcome, Post, PostState, Reserves, Weights};
 
 /// The confirmed chain. It may be ahead of the last [`Tip`], and may change between two lookups.
 pub trait ChainView {
@@ -70,6 +70,7 @@ pub enum Event {
     Release(Transaction),
     /// The weighted slots of Rejects that cannot be submitted yet.
     Forecast(Weights),
+    Reserves(Reserves),
     /// Each [`Action::Send`] gets exactly one.
     Reply(PackageId, Reply),
     /// Enough time has passed to repeat failed uploads.

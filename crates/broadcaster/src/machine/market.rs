@@ -20,12 +20,19 @@ pub(super) struct Market {
     median_rates: VecDeque<u64>,
     /// A package had to pay more than this to be sure of the last block; `None` if it had room.
     pub clearing_rate: Option<u64>,
+    /// The highest rate above `clearing_rate` at which a package of this node missed the last block.
+    outbid_rate: Option<u64>,
+    used_slot_count: usize,
 }
 
 impl Market {
     #[cfg(test)]
     pub fn from_rates(median_rates: &[u64], clearing_rate: Option<u64>) -> Self {
-        Self { median_rates: median_rates.iter().copied().collect(), clearing_rate }
+        Self {
+            median_rates: median_rates.iter().copied().collect(),
+            clearing_rate,
+            ..Self::default()
+        }
     }
 
     pub fn get_median_rate(&self) -> u64 {
@@ -39,11 +46,26 @@ impl Market {
 
     /// Whether the last block had no room for a package at `rate`.
     pub fn has_outbid(&self, rate: u64) -> bool {
-        self.clearing_rate >= Some(rate)
+        self.get_outbid_rate() >= Some(rate)
+    }
+
+    /// Returns the highest rate for which the last block had no room.
+    pub fn get_outbid_rate(&self) -> Option<u64> {
+        self.clearing_rate.max(self.outbid_rate)
+    }
+
+    pub fn record_outbid_rate(&mut self, rate: u64) {
+        self.outbid_rate = self.outbid_rate.max(Some(rate));
+    }
+
+    /// Whether the last block could have held `slot_count` more transactions.
+    pub fn has_room(&self, slot_count: u64) -> bool {
+        self.used_slot_count as u64 + slot_count <= BLOCK_SLOT_COUNT as u64
     }
 
     pub fn record_block(&mut self, tip: &Tip, is_own: impl Fn(&Txid, &Transaction) -> bool) {
         let slot_count = tip.block.txids.len().saturating_sub(1);
+        (self.used_slot_count, self.outbid_rate) = (slot_count, None);
         let fees = tip.fees.as_deref().filter(|fees| fees.len() == slot_count);
         let rates = fees.map(compute_slot_rates).unwrap_or_default();
         // Without its fees, a full block counts as outbidding everything.

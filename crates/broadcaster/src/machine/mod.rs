@@ -6,9 +6,11 @@
 
 mod bid;
 mod budget;
+mod ceiling;
 mod event;
 mod market;
 mod offer;
+mod outbidding;
 mod post_job;
 mod queue;
 mod reject_floor;
@@ -25,7 +27,7 @@ use bitcoin::{Amount, OutPoint, Transaction, TxOut};
 use tovana_chain::{BaseKey, FundedTransaction, FundingError, StoreError, fund_transaction};
 use tovana_protocol::BaseHeight;
 
-pub use self::budget::{compute_bid_reserve, compute_fixed_reserve};
+pub use self::budget::compute_fixed_reserve;
 pub use self::event::{Action, ChainView, Event, Package, PackageId, PostId, Reply, Tip};
 use self::market::Market;
 use self::offer::Offer;
@@ -35,7 +37,8 @@ use self::scan::Ready;
 pub(crate) use self::sharing::MAX_PARENTS_PER_CHILD;
 pub use self::wallet::CoinIndex;
 use self::wallet::Wallet;
-use crate::{BroadcastFailure, BroadcasterStatus, Weights};
+pub use crate::reserves::compute_bid_reserve;
+use crate::{BroadcastFailure, BroadcasterStatus, Reserves, Weights};
 
 /// A restart searches at most this many new blocks for coins.
 const COIN_INDEX_INTERVAL_BLOCKS: u32 = 128;
@@ -59,6 +62,10 @@ impl Output {
 pub struct FeeMachine {
     key: BaseKey,
     min_reserve: u64,
+    reserves: Reserves,
+    /// The highest total so far, less what funded transactions have paid out since.
+    peak_total: u64,
+    round_index: u64,
     /// `None` until the first [`Event::Tip`].
     finalized_height: Option<BaseHeight>,
     tip: BaseHeight,
@@ -91,6 +98,9 @@ impl FeeMachine {
         Self {
             key,
             min_reserve: min_reserve.to_sat(),
+            reserves: Reserves::default(),
+            peak_total: 0,
+            round_index: 0,
             finalized_height: None,
             tip: BaseHeight(0),
             server_height: BaseHeight(0),
@@ -118,9 +128,11 @@ impl FeeMachine {
         chain: &impl ChainView,
     ) -> Vec<Action> {
         self.output.read_failure = None;
+        self.round_index += 1;
         events.into_iter().for_each(|event| self.apply_event(event, chain));
         if self.finalized_height.is_some() {
             self.scan_for_coins(chain);
+            self.peak_total = self.peak_total.max(self.compute_budget().total);
             self.run_round(chain);
         }
         std::mem::take(&mut self.output.actions)
@@ -151,6 +163,7 @@ impl FeeMachine {
         for input in &funded.transaction.input {
             self.reserved.insert(input.previous_output, std::mem::take(&mut change));
         }
+        self.peak_total = self.peak_total.saturating_sub(required.to_sat());
         Ok(funded)
     }
 
@@ -186,6 +199,7 @@ impl FeeMachine {
             Event::Cancel(id) => self.cancel_post(JobId::Post(id)),
             Event::Release(transaction) => self.release_inputs(&transaction),
             Event::Forecast(forecast) => self.forecast = forecast,
+            Event::Reserves(reserves) => self.reserves = reserves,
             Event::Reply(id, reply) => self.apply_reply(id, reply),
             Event::Retry => self.offers.iter_mut().for_each(Offer::retry_failed_upload),
         }

@@ -10,6 +10,7 @@ use tovana_protocol::BaseHeight;
 
 use super::PackageId;
 use super::budget::sum_outputs;
+use super::outbidding::Delivery;
 use super::queue::{JobId, Queue};
 use crate::Class;
 
@@ -65,6 +66,7 @@ pub(super) struct Offer {
     /// Whether it needed a payment for which the wallet had no coins.
     pub is_unfunded: bool,
     pub upload: Upload,
+    pub delivery: Option<Delivery>,
     /// The number of consecutive failed uploads, and the last cause.
     pub upload_failure: Option<(u32, String)>,
     /// Whether it was already rebuilt for this block because of a conflict in the mempool.
@@ -84,6 +86,7 @@ impl Offer {
             payment: None,
             is_unfunded: false,
             upload: Upload::Due,
+            delivery: None,
             upload_failure: None,
             is_rebuilt: false,
         }
@@ -123,6 +126,10 @@ impl Offer {
             self.coins.retain(is_kept);
             self.payment = None;
         }
+    }
+
+    pub fn get_payment_txid(&self) -> Option<Txid> {
+        self.payment.as_ref().map(|payment| payment.txid)
     }
 
     pub fn get_paid_rate(&self) -> Option<u64> {

@@ -30,6 +30,8 @@ pub(super) struct Terms {
     pub value: u64,
     pub min_rate: u64,
     pub max_rate: u64,
+    pub reserved_fee: u64,
+    pub is_defence: bool,
 }
 
 impl Terms {
@@ -83,6 +85,8 @@ pub(super) struct Queue {
     pub job_counts: ByClass<usize>,
     pub total_weights: ByClass<Weights>,
     pub fees_paid: u64,
+    /// The part of `fees_paid` that was for Rejects and defences, which an attacker can cause cheaply.
+    pub provoked_fees: u64,
     next_sequence: u64,
 }
 
@@ -165,7 +169,7 @@ impl Queue {
     /// A repeated submission can only raise the priority and the fee cap.
     pub fn insert_broadcast(&mut self, broadcast: Broadcast) {
         let txid = broadcast.transaction.compute_txid();
-        let Broadcast { class, deadline, fee_cap, weight, value, .. } = broadcast;
+        let Broadcast { class, deadline, fee_cap, weight, value, is_defence, .. } = broadcast;
         // At worst it has a fee child to itself, and so pays for two slots.
         let max_rate = fee_cap.map_or(u64::MAX, |cap| round_down(cap.to_sat() / 2));
         if let Some(mut job) = self.detach_job(JobId::Broadcast(txid)) {
@@ -174,6 +178,7 @@ impl Queue {
             job.terms.weight = job.terms.weight.max(weight);
             job.terms.value = job.terms.value.max(value);
             job.terms.max_rate = job.terms.max_rate.max(max_rate);
+            job.terms.is_defence = is_defence;
             return self.attach_job(JobId::Broadcast(txid), job);
         }
         self.spends
@@ -186,21 +191,26 @@ impl Queue {
             value,
             min_rate: 0,
             max_rate,
+            reserved_fee: 0,
+            is_defence,
         };
         self.insert_job(JobId::Broadcast(txid), Subject::Broadcast(broadcast), terms);
     }
 
     pub fn insert_post(&mut self, id: JobId, post: Post) {
-        let Post { class, bidding, deadline, fee_cap, min_fee, .. } = post;
+        let Post { class, bidding, deadline, fee_cap, min_fee, reserved_fee, .. } = post;
         let max_rate = fee_cap.map_or(u64::MAX, Amount::to_sat);
         let terms = Terms {
             class,
             bidding,
             deadline,
-            weight: 1,
+            // It precedes the posts that have the same deadline and no reserve.
+            weight: 1 + u8::from(reserved_fee > Amount::ZERO),
             value: 1,
             min_rate: min_fee.to_sat(),
             max_rate,
+            reserved_fee: reserved_fee.to_sat(),
+            is_defence: false,
         };
         self.insert_job(id, Subject::Post(Box::new(PostJob::new(post))), terms);
     }
@@ -215,6 +225,9 @@ impl Queue {
         let Some(job) = self.detach_job(id) else { return };
         if is_confirmed {
             self.fees_paid = self.fees_paid.saturating_add(job.bid.fee_share);
+            if job.terms.class == Class::Reject || job.terms.is_defence {
+                self.provoked_fees = self.provoked_fees.saturating_add(job.bid.fee_share);
+            }
         }
         if let (JobId::Broadcast(txid), Subject::Broadcast(broadcast)) = (id, job.subject) {
             for input in broadcast.transaction.input {

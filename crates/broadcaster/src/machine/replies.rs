@@ -4,6 +4,7 @@
 use tovana_chain::{RejectReason, Rejection};
 
 use super::offer::{Offer, Upload};
+use super::outbidding::Delivery;
 use super::queue::JobId;
 use super::{FeeMachine, PackageId, Reply};
 use crate::Outcome;
@@ -26,6 +27,11 @@ impl FeeMachine {
         };
         if rejection.as_ref().is_none_or(is_on_standby) {
             self.queue.update_bids(&offer.members, |bid| bid.is_delivered = true);
+            let payment_txid = offer.get_payment_txid();
+            if offer.delivery.is_none_or(|delivery| delivery.payment_txid != payment_txid) {
+                let (server_height, round_index) = (self.server_height, self.round_index);
+                offer.delivery = Some(Delivery { payment_txid, server_height, round_index });
+            }
             if let (Some(post), Some(payment)) =
                 (self.queue.get_post_mut(offer.members[0]), &offer.payment)
             {

@@ -1,30 +1,19 @@
 //! One round: renew the bids, group the ready jobs into offers, fund those, and send them.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tovana_base_client::MAX_REORG_DEPTH;
 use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_coins};
-use tovana_protocol::BaseHeight;
 
 use super::bid::step_up;
-use super::budget::Budget;
+use super::budget::{Budget, Tier};
 use super::offer::{Offer, Upload};
-use super::queue::JobId;
-use super::scan::Ready;
+use super::queue::{JobId, Terms};
 use super::selection::CoinPool;
 use super::sharing::MAX_PARENTS_PER_CHILD;
 use super::{Action, ChainView, FeeMachine, Package, PackageId};
-use crate::class::ByClass;
-use crate::{Class, Post, Weights};
+use crate::{Class, Post};
 
-/// A job is urgent this close to its deadline, and earlier behind a backlog.
-const URGENT_BLOCKS: u64 = 64;
-/// From this backlog on, Rejects need nearly every block, and pay more to keep it. A smaller one
-/// takes 1,000 blocks at `MIN_SLOTS_PER_BLOCK`, and 333 if it wins one block in three.
-const FLOOD_SLOT_COUNT: u64 = 30_000;
-/// The slots that a backlog still gains in a block in which a conflict invalidates every fee child.
-const MIN_SLOTS_PER_BLOCK: u64 = 30;
 /// Change is split below this many coins plus two for each offer, since each offer needs its own.
 const MIN_COIN_COUNT: usize = 8;
 /// Above this many coins, the small ones are merged. All of the rest fit in one transaction.
@@ -39,6 +28,7 @@ impl FeeMachine {
         self.update_posts(chain);
         self.drop_lost_coins();
         self.plan_consolidation();
+        self.detect_outbid_offers(chain);
         self.detect_outbid_rejects(chain);
         self.scan_queue(chain);
         self.renew_bids();
@@ -111,77 +101,6 @@ impl FeeMachine {
                 coins,
                 ..Offer::new(Class::Routine, JobId::Consolidation, self.tip)
             });
-        }
-    }
-
-    fn renew_bids(&mut self) {
-        let count_job_slots = |id: &JobId| if matches!(id, JobId::Broadcast(_)) { 2 } else { 1 };
-        let mut weighted_slots = ByClass::<Weights>::default();
-        for Ready { id, terms } in &self.ready {
-            weighted_slots[terms.class] +=
-                (0..count_job_slots(id)).map(|_| terms.get_weights()).sum();
-        }
-        let backlogs = ByClass::from_fn(|class| self.count_pending_slots(class));
-        // Every Reject is needed, so the first ones must leave enough for the last.
-        weighted_slots[Class::Reject] =
-            weighted_slots[Class::Reject].compute_maximum(self.sum_pending_weights(Class::Reject));
-        let is_flood = backlogs[Class::Reject] >= FLOOD_SLOT_COUNT;
-        let budget = self.compute_budget();
-        let mut remaining_fees = ByClass::from_fn(|class| budget.compute_block_allowance(class));
-        for Ready { id, terms } in &self.ready {
-            let Some(job) = self.queue.get_job_mut(*id) else { continue };
-            if job.bid.height != Some(self.tip) {
-                let urgent_blocks = URGENT_BLOCKS + backlogs[terms.class] / MIN_SLOTS_PER_BLOCK;
-                let is_urgent = terms.deadline.is_some_and(|deadline| match deadline {
-                    // The claimant can start the timeouts of a whole flood at any time.
-                    BaseHeight(u32::MAX) => is_flood,
-                    _ => u64::from(deadline.count_blocks_since(self.tip)) <= urgent_blocks,
-                });
-                let ceiling = match terms.class.is_dispute() {
-                    true => {
-                        let allowance = budget.compute_block_allowance(terms.class);
-                        terms.get_weights().compute_share(weighted_slots[terms.class], allowance)
-                    }
-                    // Equal parts could all be below the market, and then none would ever confirm.
-                    false => remaining_fees[terms.class] / count_job_slots(id),
-                };
-                let mut terms = *terms;
-                if is_urgent && is_flood && terms.class == Class::Reject {
-                    terms.min_rate =
-                        terms.min_rate.max(self.reject_floor.get_rate(self.tip, ceiling));
-                }
-                let heights = (self.tip, self.server_height);
-                job.bid.renew(&terms, &self.market, heights, is_urgent, ceiling);
-            }
-            let fee = job.bid.rate.unwrap_or(0).saturating_mul(count_job_slots(id));
-            remaining_fees[terms.class] = remaining_fees[terms.class].saturating_sub(fee);
-        }
-    }
-
-    /// `ready` must still be that of the last round, because other Rejects may displace its own.
-    fn detect_outbid_rejects(&mut self, chain: &dyn ChainView) {
-        // While the node catches up, no block can have outbid it.
-        if self.tip != self.server_height {
-            return;
-        }
-        let rejects = || self.ready.iter().filter(|ready| ready.terms.class == Class::Reject);
-        let outbid_rates = rejects().filter_map(|ready| {
-            let (JobId::Broadcast(txid), bid) = (ready.id, &self.queue.get_job(ready.id)?.bid)
-            else {
-                return None;
-            };
-            let rate = bid.rate.filter(|rate| self.market.has_outbid(*rate))?;
-            (bid.height? < self.tip && matches!(chain.get_confirmation(&txid), Ok(None)))
-                .then_some(rate)
-        });
-        let mut outbid_rates: Vec<_> = outbid_rates.collect();
-        outbid_rates.sort_unstable_by_key(|rate| Reverse(*rate));
-        // The number of Paddings allows for the loss of a sixteenth of the Rejects in each block.
-        if let Some(rate) = outbid_rates.get(rejects().count() / 16) {
-            self.reject_floor.record_block(self.tip, *rate);
-        }
-        if !outbid_rates.is_empty() {
-            self.outbid_height = Some(self.tip);
         }
     }
 
@@ -347,12 +266,14 @@ impl FeeMachine {
         change_count: u64,
     ) -> bool {
         let value = self.queue.get_post(offer.members[0]).map_or(0, |post| post.value);
-        // The reserve is for fees, so not even a demand's price comes out of it.
-        if value > budget.get_share(Class::Exit) {
+        let Some(job) = self.queue.get_job(offer.members[0]) else { return false };
+        let terms = Terms { class: offer.class, value: offer.value, ..job.terms };
+        let tier = Tier::from_job(offer.members[0], &terms);
+        if value > budget.get_payable_value(tier) {
             return false;
         }
         let Some(bid_rate) = offer.get_rate(&self.queue) else { return false };
-        let max_fee = offer.sum_fee_caps(&self.queue).min(budget.get_share(offer.class) - value);
+        let max_fee = offer.sum_fee_caps(&self.queue).min(budget.get_share(tier) - value);
         let max_rate = max_fee / offer.slot_count;
         let mut rate = bid_rate.min(max_rate);
         if offer.get_paid_rate() >= Some(rate) {
@@ -367,7 +288,7 @@ impl FeeMachine {
                 Some((_, Some(replaced_rate))) if replaced_rate >= rate && rate < max_rate => {
                     // Whole steps past the allowance would let a series of replacements bid every coin.
                     let allowed_rate =
-                        budget.compute_block_allowance(offer.class) / offer.slot_count;
+                        budget.compute_block_allowance(offer.class, tier) / offer.slot_count;
                     rate = step_up(replaced_rate)
                         .min(allowed_rate)
                         .max(replaced_rate + 1)

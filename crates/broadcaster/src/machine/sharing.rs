@@ -50,13 +50,13 @@ impl FeeMachine {
 }
 
 #[derive(PartialEq, Eq)]
-enum ParentState {
+pub(super) enum ParentState {
     Unconfirmed,
     Confirmed,
     Conflicted,
 }
 
-fn read_parent_state(
+pub(super) fn read_parent_state(
     chain: &dyn ChainView,
     txid: Txid,
     transaction: &Transaction,

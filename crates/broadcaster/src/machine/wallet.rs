@@ -37,8 +37,6 @@ pub(super) struct Wallet {
     spent_coins: Vec<Coin>,
     /// Whether each of those two kinds of coin is unspent.
     outpoints: BTreeMap<OutPoint, bool>,
-    /// The highest total so far.
-    pub peak_total: u64,
     /// Each lower block is final, and was searched or is in `backlog`.
     next_height: u32,
     /// The blocks from `next_height` on that were searched.
@@ -59,7 +57,6 @@ impl Wallet {
             coins: Vec::new(),
             spent_coins: Vec::new(),
             outpoints: BTreeMap::new(),
-            peak_total: 0,
             next_height: index.next_height,
             scanned_hashes: BTreeMap::new(),
             backlog: index.heights.into(),
@@ -197,7 +194,6 @@ impl Wallet {
         let states = coins.iter().map(|coin| (coin.outpoint, true));
         self.outpoints =
             states.chain(spent_coins.iter().map(|coin| (coin.outpoint, false))).collect();
-        self.peak_total = self.peak_total.max(sum_coins(&coins).to_sat());
         (self.coins, self.spent_coins) = (coins, spent_coins);
     }
 

@@ -7,7 +7,7 @@ use tovana_chain::{BaseKey, RejectReason};
 
 use super::chain::Chain;
 use crate::machine::{Action, CoinIndex, Event, FeeMachine, Package, PostId, Reply};
-use crate::{Broadcast, Class, Outcome, Post, PostState};
+use crate::{Broadcast, Class, Outcome, Post, PostState, Reserves};
 
 pub const MIN_RESERVE: u64 = 100_000_000;
 
@@ -40,6 +40,7 @@ pub struct Node {
     conflict_rate: Option<u64>,
     stored: BTreeMap<Txid, Broadcast>,
     pub coin_index: CoinIndex,
+    pub reserves: Reserves,
 }
 
 impl Node {
@@ -60,6 +61,7 @@ impl Node {
             conflict_rate: None,
             stored: BTreeMap::new(),
             coin_index: CoinIndex::default(),
+            reserves: Reserves::default(),
         }
     }
 
@@ -129,7 +131,7 @@ impl Node {
             }
             self.events.push(Event::Tip(tip));
         }
-        self.events.push(Event::Retry);
+        self.events.extend([Event::Reserves(self.reserves), Event::Retry]);
         self.process_events(chain);
     }
 

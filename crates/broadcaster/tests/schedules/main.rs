@@ -10,6 +10,7 @@ mod padded_claims;
 mod reject_capacity;
 mod repayment;
 mod reports;
+mod search;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
