@@ -58,6 +58,9 @@ struct Batch {
     requests: Vec<Request>,
     handle: PostHandle,
     fee_cap: Amount,
+    /// Whether a user waits for one of its requests.
+    is_awaited: bool,
+    deadline: BaseHeight,
     expiry_height: BaseHeight,
 }
 
@@ -117,9 +120,16 @@ impl Relay {
     ) -> Result<Ticket, ApiError> {
         let mut state = self.state.lock();
         let ticket = state.enqueue_request(request, sender, tip)?;
-        if ticket.0.borrow().is_none() {
-            state.has_urgent_request = true;
-            self.arrival.notify_one();
+        match &*ticket.0.borrow() {
+            None => {
+                state.has_urgent_request = true;
+                self.arrival.notify_one();
+            }
+            // It may have been posted as a spare.
+            Some((handle, _)) if handle.get_progress() == Ok(None) => {
+                state.batches.iter_mut().for_each(|batch| batch.is_awaited = true);
+            }
+            Some(_) => {}
         }
         Ok(ticket)
     }
@@ -160,6 +170,12 @@ impl Batch {
     fn is_unconfirmed(&self) -> bool {
         self.handle.get_progress() == Ok(None)
     }
+
+    fn raise_fee_cap(&mut self, fee_cap: Amount) {
+        if std::mem::replace(&mut self.fee_cap, fee_cap) < fee_cap {
+            self.handle.raise_fee_cap(fee_cap.to_bitcoin());
+        }
+    }
 }
 
 impl State {
@@ -186,29 +202,45 @@ impl State {
             batch.requests.iter().for_each(|request| drop(self.assignments.remove(request)));
         }
         let base_fee = Amount(context.broadcaster.get_status().fee_rate);
-        for batch in self.batches.iter_mut().filter(|batch| batch.is_unconfirmed()) {
-            // Older posts get the budget first.
-            let Some(fee_cap) = self.fee_budget.raise_fee_cap(batch.fee_cap, base_fee, tip) else {
-                return false;
-            };
-            if std::mem::replace(&mut batch.fee_cap, fee_cap) < fee_cap {
-                batch.handle.raise_fee_cap(fee_cap.to_bitcoin());
-            }
-        }
+        let is_budget_left = self.raise_fee_caps(base_fee, tip);
         let batch_count = self.batches.len();
         for unconfirmed_count in self.list_unconfirmed().count().. {
-            let is_full = self.queue.len() as u64 >= MAX_BATCH_UNITS;
-            if self.queue.len() > 0
-                && (is_full || self.has_urgent_request || tip >= self.next_spare_height)
-                && let Some(fee_cap) =
-                    self.fee_budget.reserve_post(unconfirmed_count, is_full, base_fee, tip)
+            let (budget, is_full) =
+                (&mut self.fee_budget, self.queue.len() as u64 >= MAX_BATCH_UNITS);
+            let fee_cap = if self.has_urgent_request {
+                budget.reserve_awaited_post(unconfirmed_count, is_full, base_fee, tip)
+            } else if is_budget_left
+                && self.queue.len() > 0
+                && (is_full || tip >= self.next_spare_height)
             {
-                self.post_batch(context, fee_cap, tip);
+                budget.reserve_post(unconfirmed_count, is_full, base_fee, tip)
             } else {
-                break;
-            }
+                None
+            };
+            let Some(fee_cap) = fee_cap else { break };
+            self.post_batch(context, fee_cap, tip);
         }
         self.batches.len() > batch_count
+    }
+
+    /// Older posts get the budget first. Returns whether it covered them all.
+    fn raise_fee_caps(&mut self, base_fee: Amount, tip: BaseHeight) -> bool {
+        // `base_fee` may understate the market, so only a missed deadline shows that a cap is too low.
+        let is_late = |batch: &Batch| tip >= batch.deadline && batch.fee_cap < Amount(u64::MAX);
+        let has_waiting_user = self.has_urgent_request;
+        let is_blocking = |batch: &Batch| is_late(batch) && (batch.is_awaited || has_waiting_user);
+        let is_blocked = self.list_unconfirmed().any(is_blocking);
+        let guarantee = is_blocked.then(|| self.fee_budget.take_guarantee(tip)).flatten();
+        let mut is_covered = true;
+        for batch in self.batches.iter_mut().filter(|batch| batch.is_unconfirmed()) {
+            if let Some(fee_cap) = guarantee.filter(|_| is_blocking(batch)) {
+                batch.raise_fee_cap(fee_cap);
+            } else if is_covered {
+                let fee_cap = self.fee_budget.raise_fee_cap(batch.fee_cap, base_fee, tip);
+                is_covered = fee_cap.inspect(|fee_cap| batch.raise_fee_cap(*fee_cap)).is_some();
+            }
+        }
+        is_covered
     }
 
     fn post_batch(&mut self, context: &Context, fee_cap: Amount, tip: BaseHeight) {
@@ -222,22 +254,32 @@ impl State {
             remaining_cost -= request.compute_posted_cost();
             requests.push(request);
         }
+        let is_awaited = self.has_urgent_request;
         self.has_urgent_request &= self.queue.len() > 0;
         self.next_spare_height = tip.add_blocks(SPARE_INTERVAL_BLOCKS);
         requests.sort_by_key(|request| matches!(request, Request::Operation(_)));
         let timeout_blocks = context.genesis.parameters.fronting_timeout;
-        let post = build_post(&requests).with_deadline(tip.add_blocks(timeout_blocks));
+        let deadline = tip.add_blocks(timeout_blocks);
+        let class = if is_awaited { Class::Exit } else { Class::Routine };
+        let post = build_post(class, &requests).with_deadline(deadline);
         let handle = context.broadcaster.post(post.with_fee_cap(fee_cap.to_bitcoin()));
         for (request, index) in requests.iter().zip(0..) {
             self.assignments[request].send_replace(Some((handle.clone(), index)));
         }
         let expiry_height = tip.add_blocks(RETENTION_FACTOR * timeout_blocks);
-        self.batches.push_back(Batch { requests, handle, fee_cap, expiry_height });
+        self.batches.push_back(Batch {
+            requests,
+            handle,
+            fee_cap,
+            is_awaited,
+            deadline,
+            expiry_height,
+        });
     }
 }
 
 /// Returns a transaction with the connectors in order, then one tag with the operations.
-fn build_post(requests: &[Request]) -> Post {
+fn build_post(class: Class, requests: &[Request]) -> Post {
     let (mut outputs, mut operations) = (Vec::new(), Vec::new());
     for request in requests {
         match request {
@@ -246,5 +288,5 @@ fn build_post(requests: &[Request]) -> Post {
         }
     }
     outputs.extend((!operations.is_empty()).then(|| Tag::Operations(operations).to_output()));
-    Post::from_outputs(Class::Routine, outputs.iter().map(ToBitcoin::to_bitcoin).collect())
+    Post::from_outputs(class, outputs.iter().map(ToBitcoin::to_bitcoin).collect())
 }
