@@ -9,6 +9,7 @@ use tovana_transport::run_blocking;
 
 use super::build_response;
 use crate::Context;
+use crate::membership::rollover::check_rollover_role;
 
 pub(super) const STATUS_PATH: &str = "/upgrade/status";
 pub(super) const CONSENT_PATH: &str = "/upgrade/consent";
@@ -31,8 +32,14 @@ pub(super) fn build_routes() -> Router<Context> {
         build_response(fetch_final_height(&context).await)
     };
     let set_rollover = async |State(context): State<Context>, Json(is_enabled)| {
-        context.set_full_rollover(is_enabled);
-        Json(())
+        let result = run_blocking(&context, move |context| {
+            if is_enabled {
+                check_rollover_role(context)?;
+            }
+            context.set_full_rollover(is_enabled);
+            Ok(())
+        });
+        build_response(result.await)
     };
     Router::new()
         .route(STATUS_PATH, post(get_status))

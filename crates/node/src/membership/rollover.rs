@@ -8,13 +8,16 @@
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 
+use anyhow::{bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use tovana_broadcaster::Outcome;
 use tovana_guard::repayment::{Criteria, FreeVault, FreeVaults, has_repay};
-use tovana_ledger::{Queries, Rules};
-use tovana_protocol::{Address, Amount, DepositPurpose, Digest, MAX_REDEEM_VAULTS, VaultIndex};
+use tovana_ledger::{MemberStatus, Queries, Rules};
+use tovana_protocol::{
+    Address, Amount, DepositPurpose, Digest, MAX_REDEEM_VAULTS, Role, VaultIndex,
+};
 use tovana_state::Tree;
 
 use crate::deposit::deposit_funds;
@@ -100,9 +103,14 @@ impl RolloverIndex {
     pub fn list_rollovers(&self, ledger: &Tree, request: &ListRollovers) -> Rollovers {
         let (address, &ListRollovers { turn, spare_capital, base_fee, .. }) =
             (self.address, request);
-        if !ledger.get_member(&address).is_some_and(|record| record.has_seat()) {
+        let Some(member) = ledger.get_member(&address).filter(|record| record.has_seat()) else {
             return Rollovers::default();
-        }
+        };
+        // A watcher's coins back the forced exits, and a deposit can lock them for a Claim's timeout.
+        let yields_to_operators = member.member.role != Role::Operator && !request.is_full;
+        let is_operator = |address: &Address| {
+            ledger.get_member(address).is_some_and(|it| it.member.role == Role::Operator)
+        };
         let roster = ledger.get_roster(ledger.get_imported_height());
         if roster.is_none_or(|roster| roster.operators.len() < roster.quorum as usize) {
             // Slashing has left nobody who could sign the deposit.
@@ -117,6 +125,7 @@ impl RolloverIndex {
             let position =
                 (record.vault.index.0 as usize + turn as usize).checked_rem(survivors.len());
             position.is_some_and(|position| survivors[position] == address)
+                && !(yields_to_operators && survivors.iter().any(is_operator))
         };
         let (balance, parameters) =
             (ledger.get_account(&address).balance, &ledger.get_config().parameters);
@@ -149,6 +158,41 @@ impl RolloverIndex {
     }
 }
 
+/// Fails if this node would never have a turn for any vault of a former or leaving member. Blocks.
+pub(crate) fn check_rollover_role(context: &Context) -> anyhow::Result<()> {
+    let (address, ledgers) = (context.keys.get_address(), context.list_ledgers());
+    let list_records = |address| ledgers.iter().filter_map(move |it| it.get_member(&address));
+    ensure!(
+        list_records(address).any(|record| record.has_seat()),
+        "node {address} has no seat, so it cannot roll vaults over; run this on a seated member"
+    );
+    let is_departing = |signer: &Address| {
+        list_records(*signer)
+            .any(|it| !matches!(it.status, MemberStatus::Seated | MemberStatus::Queued))
+    };
+    check_signed_vault(&context.settlement.get_view().ledger, address, is_departing)
+}
+
+fn check_signed_vault(
+    ledger: &Tree,
+    address: Address,
+    is_departing: impl Fn(&Address) -> bool,
+) -> anyhow::Result<()> {
+    let signer_sets: BTreeSet<_> = ledger.list_free_vaults().map(|it| it.signer_set).collect();
+    let signers: BTreeSet<_> = (signer_sets.iter().map(|set| ledger.get_signers(set)))
+        .filter(|signers| signers.iter().any(&is_departing))
+        .flatten()
+        .filter(|signer| *signer == address || !is_departing(signer))
+        .collect();
+    if let Some(signer) = signers.first().filter(|_| !signers.contains(&address)) {
+        bail!(
+            "node {address} has signed no vault of a former member, and only a signer can move one; \
+             run this on another member, such as {signer}"
+        );
+    }
+    Ok(())
+}
+
 fn list_survivors(ledger: &Tree, signer_set: &Digest) -> Vec<Address> {
     let mut signers = ledger.get_signers(signer_set);
     signers.retain(|signer| ledger.get_member(signer).is_some_and(|record| record.has_seat()));
@@ -157,7 +201,7 @@ fn list_survivors(ledger: &Tree, signer_set: &Digest) -> Vec<Address> {
 
 fn get_max_deposit(context: &Context) -> Amount {
     let vault_amount = context.genesis.parameters.max_vault_amount;
-    context.get_spare_capital().min(Amount(vault_amount.0.saturating_mul(MAX_DEPOSIT_VAULTS)))
+    context.get_spare_coins().min(Amount(vault_amount.0.saturating_mul(MAX_DEPOSIT_VAULTS)))
 }
 
 #[cfg(test)]
@@ -183,6 +227,45 @@ mod tests {
             balance = rollovers.balance;
         }
         (amounts, balance)
+    }
+
+    #[test]
+    fn watcher_leaves_a_rollover_to_the_surviving_operators() {
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
+        network.fund_genesis();
+        let signers = [Actor::Operator(1), Actor::Operator(2), Actor::Operator(3), WATCHER];
+        let recipient = Actor::User(0).get_address();
+        let (vault, deposit) =
+            network.build_deposit(recipient, Amount(20_000), DepositPurpose::Balance);
+        let registration = network.certify_vault(&vault, &signers, network.get_height());
+        network.execute_operation(&registration).unwrap();
+        network.mine_block(vec![deposit]);
+        network.mine_block(vec![network.build_claim(Actor::Operator(3), VaultIndex(999))]);
+        let count_vaults = |actor: Actor| -> usize {
+            let index = RolloverIndex::new(actor.get_address());
+            let build_request = |turn| ListRollovers {
+                turn,
+                spare_capital: Amount(100_000),
+                base_fee: Amount::ZERO,
+                drain_plan: Default::default(),
+                is_full: false,
+            };
+            (0..3)
+                .map(|it| index.list_rollovers(&network.state, &build_request(it)).vaults.len())
+                .sum()
+        };
+        assert_eq!([WATCHER, Actor::Operator(2)].map(count_vaults), [0, 1]);
+    }
+
+    #[test]
+    fn member_that_signed_no_vault_of_a_leaver_is_refused() {
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
+        network.fund_genesis();
+        let (leaver, newcomer) = (Actor::Operator(0).get_address(), Actor::User(0).get_address());
+        check_signed_vault(&network.state, WATCHER.get_address(), |it| *it == leaver).unwrap();
+        check_signed_vault(&network.state, newcomer, |_| false).unwrap();
+        let error = check_signed_vault(&network.state, newcomer, |it| *it == leaver).unwrap_err();
+        assert!(error.to_string().contains("only a signer can move one"), "{error}");
     }
 
     #[test]
