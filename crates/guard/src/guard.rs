@@ -135,6 +135,8 @@ pub struct Shared {
     pub fronting_offers: FrontingOffers,
     /// The height and the total of each Payout of this node that the settled ledger lacks.
     pub(crate) unsettled_payouts: Mutex<Vec<(BaseHeight, Amount)>>,
+    /// The last height and the total of those that are for withdrawals which had not settled.
+    pub(crate) fronted_total: Mutex<Option<(BaseHeight, Amount)>>,
     pub(crate) instant_fronting_limit: Amount,
     pub(crate) drain_limit: Option<Amount>,
     pub(crate) side_chain: Arc<dyn SideChain>,
@@ -214,6 +216,7 @@ impl Guard {
             settlement,
             fronting_offers: FrontingOffers::default(),
             unsettled_payouts: Mutex::default(),
+            fronted_total: Mutex::default(),
             instant_fronting_limit,
             drain_limit,
         })))

@@ -1,4 +1,4 @@
-//! Which duties are failing now. Each makes the node unready and fires an alert.
+//! Which duties are failing now. Each fires an alert, and all but one make the node unready.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -15,6 +15,7 @@ pub enum Duty {
     BaseView,
     Broadcast,
     FeeReserve,
+    DisputeCapital,
     Settlement,
     SettlementFiles,
     Checkpoint,
@@ -96,6 +97,13 @@ impl Guard {
             result = confirmation => result,
             never = report_delay => never,
         }
+    }
+}
+
+impl Duty {
+    /// A watcher with too few coins for every attack still serves its clients and holds all its data.
+    pub fn affects_readiness(self) -> bool {
+        self != Self::DisputeCapital
     }
 }
 

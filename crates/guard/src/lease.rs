@@ -104,7 +104,7 @@ pub(crate) async fn confirm_post(
 
 /// The replica's ledger shows a new seat first. But a colluding quorum can feed it a fork in which
 /// the seat is lost, and only the settled ledger is proof against that.
-fn is_seated_in_any(ledgers: [Arc<LedgerSummary>; 2], address: &Address) -> bool {
+pub(crate) fn is_seated_in_any(ledgers: [Arc<LedgerSummary>; 2], address: &Address) -> bool {
     ledgers.iter().filter_map(|ledger| ledger.get_member(address)).any(|member| member.has_seat())
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tovana_chain::ToProtocol;
 use tovana_guard::disk_space::DiskUsage;
+use tovana_guard::dispute::compute_dispute_capital;
 use tovana_guard::dispute::overview::{
     RecentFalseClaim, RunningGame, list_recent_false_claims, list_running_games,
 };
@@ -17,8 +18,8 @@ use tovana_ledger::MemberStatus;
 use tovana_protocol::{Address, Amount, BaseHeight, Era, NetworkId, SideHeight};
 
 use crate::checkpoint::seal::AwaitedSeal;
+use crate::treasury::Location;
 use crate::treasury::capital::{CapitalInUse, fetch_capital_in_use};
-use crate::treasury::dispute_capital::compute_dispute_capital;
 use crate::{Context, NodeKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,7 +127,10 @@ impl Context {
         let member = self.replica.get_head().get_member(&self.keys.get_address());
         let must_vote = self.kind == NodeKind::Operator && member.is_some_and(|it| it.has_seat());
         [
-            (!self.health.list_failures().is_empty(), "a duty is failing"),
+            (
+                self.health.list_failures().into_keys().any(Duty::affects_readiness),
+                "a duty is failing",
+            ),
             (!self.base.is_synced(), "catching up with the base ledger"),
             (self.is_settlement_behind(&self.settlement.get_view()), "settlement is catching up"),
             (self.has_channel_before_snapshot(), "replaying the history of its old channels"),
@@ -159,6 +163,7 @@ impl Context {
             NodeKind::Watcher => block_in_place(|| compute_dispute_capital(&settled.ledger, terms)),
             NodeKind::Operator => None,
         };
+        let side_balance = capital_in_use[&Location::Credit].amount;
         NodeStatus {
             address,
             network_id: self.network_id,
@@ -168,7 +173,7 @@ impl Context {
             membership: member.as_ref().map(|record| record.status),
             stake: member.map_or(Amount::ZERO, |record| record.stake),
             side_height: replica.height,
-            side_balance: replica.balance,
+            side_balance,
             base_tip_height: heights.tip,
             import_lag_blocks: heights.finalized.count_blocks_since(imported_height),
             settlement_lag_blocks: heights.finalized.count_blocks_since(settled.height),

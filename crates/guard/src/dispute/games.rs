@@ -16,8 +16,8 @@ use tovana_transport::run_blocking;
 use super::chain_view::ChainView;
 use super::messages::CALL_TIMEOUT;
 use super::records::Channel;
-use crate::Guard;
 use crate::settlement::SettledView;
+use crate::{Guard, NodeKind};
 
 /// Builds a channel's statement from this node's own program and settlement state.
 pub async fn build_statement(
@@ -76,7 +76,9 @@ pub async fn play_moves(
                 let settled = guard.settlement.get_view();
                 let broadcast =
                     build_move_broadcast(&guard.genesis.parameters, &settled, next_move);
-                guard.broadcaster.submit(vec![broadcast]).await;
+                let is_defence = guard.kind == NodeKind::Watcher
+                    && channel.get_claim_tree().key == guard.keys.claim.get_output_key();
+                guard.broadcaster.submit(vec![Broadcast { is_defence, ..broadcast }]).await;
                 continue;
             }
             Ok(None) | Err(GameError::Strategy(StrategyError::VerdictPending)) => {

@@ -68,6 +68,7 @@ pub use coverage::{
     CoverageError, check_coverage, list_accepted, list_required, wait_until_covered,
 };
 pub(crate) use fair_queue::build_blocking_route;
+pub use fee_reserve::compute_dispute_capital;
 pub use games::{build_move_broadcast, build_reject_broadcast, sum_unsent_weights};
 pub use labels::{LabelTracker, StoreLabels, insert_labels, read_labels};
 pub use monitor::{ClaimantMonitor, MonitorAction, NodeState};

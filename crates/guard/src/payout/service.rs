@@ -25,7 +25,7 @@ use super::{
 };
 use crate::health::Duty;
 use crate::repayment::{IncomingRepayments, build_criteria};
-use crate::settlement::SettledView;
+use crate::settlement::{PostingRisk, SettledView};
 use crate::{Guard, NodeKind, Service};
 
 /// Lets the oldest withdrawals of a backlog be paid before all signatures are checked.
@@ -166,6 +166,7 @@ impl Driver {
         let max_height = tip.add_blocks(self.guard.genesis.parameters.confirmations);
         *self.guard.unsettled_payouts.lock() =
             payouts.iter().copied().filter(|(height, _)| *height <= max_height).collect();
+        *self.guard.fronted_total.lock() = self.payer.sum_fronted_payouts();
         let keys: HashSet<_> =
             self.payer.list_fronted_payouts().map(FrontedPayout::get_key).collect();
         let is_stored = self.stored_payouts.as_ref() == Some(&payouts) && keys == self.stored_keys;
@@ -218,7 +219,12 @@ impl Driver {
             return Ok(Default::default());
         }
         let liquidity = self.fetch_liquidity(view).await;
-        let selection = block_in_place(|| self.payer.select_withdrawals(liquidity, tip));
+        let selection = block_in_place(|| {
+            if self.guard.kind == NodeKind::Operator {
+                self.payer.posting_risk = PostingRisk::read(view, &self.guard.genesis.parameters);
+            }
+            self.payer.select_withdrawals(liquidity, tip)
+        });
         let spends =
             fetch_spends(self.guard.base.get_client(), selection.connectors.clone()).await?;
         let payouts = self.payer.build_payouts(spends, liquidity.base_fee, tip);

@@ -6,13 +6,18 @@ use anyhow::Context as _;
 use bitcoin::{Transaction, Txid};
 use tovana_bridge::{compute_claim_txid, sign_branch, sign_claim, sign_paddings, sign_repay};
 use tovana_broadcaster::{Broadcast, Class};
+use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_protocol::graph::padding::PADDING_COUNT;
 use tovana_protocol::graph::{
     CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, padding, repay,
 };
-use tovana_protocol::{Member, Vault, VaultIndex};
+use tovana_protocol::{Amount, Member, Vault, VaultIndex};
 
 use crate::Guard;
+
+/// Each transaction before a Repay costs at most this fraction of its vault. That is three times the
+/// rate up to which a vault is redeemed.
+const CLAIM_FEE_DIVISOR: u64 = 2;
 
 pub struct ClaimBatch<'a> {
     guard: &'a Guard,
@@ -36,11 +41,13 @@ impl<'a> ClaimBatch<'a> {
         };
         let key = guard.keys.claim;
         let describe = || format!("vault index {} is outside the claim tree", vault.index);
+        let first_index = self.broadcasts.len();
         self.add_chain(vault.index, PADDING_COUNT).with_context(describe)?;
+        self.cap_fees(first_index, Amount(vault.amount.0 / CLAIM_FEE_DIVISOR));
         let terms = guard.genesis.get_claim_terms();
         let repay = sign_repay(vault, member, terms, &signature, &key).with_context(describe)?;
         // Above the Claims, so that they cannot use up the fees that bring the capital back.
-        self.broadcasts.push(wrap_repay(Class::Exit, repay.clone()));
+        self.broadcasts.push(wrap_repay(Class::Exit, repay.clone(), vault.amount));
         Ok(Some(repay))
     }
 
@@ -70,11 +77,20 @@ impl<'a> ClaimBatch<'a> {
         release: Transaction,
         vault_indexes: &[VaultIndex],
     ) -> anyhow::Result<Txid> {
+        let (first_index, amount) = (self.broadcasts.len(), sum_outputs(&release));
         vault_indexes.iter().try_for_each(|index| self.add_branch(*index, Class::Exit))?;
         let (txid, anchor_vout) = (release.compute_txid(), vault_indexes.len() as u32);
         let broadcast = Broadcast::new(Class::Exit, release);
         self.broadcasts.push(broadcast.with_anchor(anchor_vout, self.guard.keys.claim));
+        self.cap_fees(first_index, amount);
         Ok(txid)
+    }
+
+    /// A branch may have the cap of a smaller vault, because a package also pays for its ancestors.
+    fn cap_fees(&mut self, first_index: usize, fee_cap: Amount) {
+        for broadcast in &mut self.broadcasts[first_index..] {
+            broadcast.fee_cap = Some(fee_cap.to_bitcoin());
+        }
     }
 
     fn add_branch(&mut self, index: VaultIndex, class: Class) -> anyhow::Result<()> {
@@ -94,6 +110,13 @@ impl<'a> ClaimBatch<'a> {
     }
 }
 
-pub(super) fn wrap_repay(class: Class, repay: Transaction) -> Broadcast {
-    Broadcast::new(class, repay).with_open_anchor(repay::ANCHOR_VOUT)
+pub(super) fn sum_outputs(transaction: &Transaction) -> Amount {
+    let amounts = transaction.output.iter().map(|output| output.value.to_protocol());
+    amounts.fold(Amount::ZERO, Amount::saturating_add)
+}
+
+pub(super) fn wrap_repay(class: Class, repay: Transaction, fee_cap: Amount) -> Broadcast {
+    Broadcast::new(class, repay)
+        .with_open_anchor(repay::ANCHOR_VOUT)
+        .with_fee_cap(fee_cap.to_bitcoin())
 }

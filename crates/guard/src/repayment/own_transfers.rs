@@ -2,7 +2,8 @@
 //!
 //! A forced import executes a posted Redeem before them. One that took their funds would void their receipts.
 
-use tovana_protocol::Amount;
+use tovana_ledger::Queries;
+use tovana_protocol::{Address, Amount};
 use tovana_storage::{Database, Table};
 
 /// The amount with its fees, by nonce.
@@ -13,6 +14,15 @@ pub fn record_transfer_debit(database: &Database, nonce: u64, debit: Amount) -> 
     // Either of two transfers with one nonce may execute.
     let previous = database.get(TRANSFER_DEBITS, &nonce)?.unwrap_or_default();
     Ok(database.put(TRANSFER_DEBITS, &nonce, &debit.max(previous))?)
+}
+
+/// Returns the nonce below which each transfer of `sender` has executed or is void.
+///
+/// After forced progress, a transfer can execute although its nonce is used: it may be overtaken or
+/// deferred. So this is 0 until the ledger has caught up with its log.
+pub(super) fn read_settled_nonce(ledger: &impl Queries, sender: &Address) -> u64 {
+    let may_be_deferred = ledger.get_expiry_height() < ledger.get_imported_height();
+    if may_be_deferred { 0 } else { ledger.get_account(sender).nonce }
 }
 
 /// Also deletes the records below `settled_nonce`. Blocks.

@@ -3,12 +3,11 @@
 use anyhow::ensure;
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post};
-use tovana_ledger::Queries as _;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Amount, MAX_REDEEM_VAULTS, VaultIndex, encode};
 
 use super::Criteria;
-use super::own_transfers::sum_unsettled_debits;
+use super::own_transfers::{read_settled_nonce, sum_unsettled_debits};
 use super::redeemer::Redeemer;
 use crate::health::Duty;
 use crate::{Guard, NodeKind};
@@ -25,7 +24,7 @@ pub(super) async fn redeem_vaults(guard: Guard) -> anyhow::Result<()> {
         guard.base.wait_until_synced().await;
         let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
         let next_height = view.height.next();
-        let nonce = view.ledger.get_account(&guard.keys.get_address()).nonce;
+        let nonce = read_settled_nonce(&view.ledger, &guard.keys.get_address());
         redeemer
             .set_reserved_amount(block_in_place(|| sum_unsettled_debits(&guard.database, nonce))?);
         let operations = block_in_place(|| {

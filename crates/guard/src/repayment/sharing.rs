@@ -11,16 +11,17 @@ use bitcoin::consensus::{deserialize, serialize};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use tovana_bridge::compute_claim_txid;
-use tovana_broadcaster::Class;
+use tovana_broadcaster::{Broadcast, Class};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_ledger::Queries;
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::graph::repay::{CONNECTOR_INPUT_INDEX, VAULT_INPUT_INDEX, build_repay};
-use tovana_protocol::{Address, Amount, Member, Role, VaultIndex};
+use tovana_protocol::{Address, Amount, BaseHeight, Member, Role, VaultIndex};
 use tovana_state::Tree;
 use tovana_storage::Table;
+use tovana_transport::run_blocking;
 
-use super::batch::wrap_repay;
+use super::batch::{sum_outputs, wrap_repay};
 use crate::Guard;
 use crate::dispute::build_blocking_route;
 use crate::payout::list_successors;
@@ -32,6 +33,9 @@ const REPAYS_PER_REQUEST: usize = 256;
 const ATTEMPT_COUNT: u32 = 8;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A peer's Repay recovers nothing for this node, so it costs at most this fraction of
+/// `challenge_reward`. Anyone can add a higher fee.
+const PEER_FEE_DIVISOR: u64 = 100;
 
 /// Claim tree root and vault index to serialized Repay.
 const SHARED_REPAYS: Table<(OutPoint, VaultIndex), Vec<u8>> = Table::new("shared_repays");
@@ -136,33 +140,40 @@ fn verify_repay(
 }
 
 pub(super) async fn broadcast_overdue_repays(guard: Guard) -> anyhow::Result<()> {
-    let grace_blocks = guard.genesis.parameters.select_timeout;
     loop {
-        let (tip, settled) = (guard.base.get_tip_height(), guard.settlement.get_view());
-        let (mut overdue, mut finished) = (Vec::new(), Vec::new());
-        for (key @ (claim_root, vault_index), bytes) in guard.database.list(SHARED_REPAYS)? {
-            let repay: Transaction = deserialize(&bytes)?;
-            let [vault, connector] = [VAULT_INPUT_INDEX, CONNECTOR_INPUT_INDEX]
-                .map(|index| repay.input[index].previous_output);
-            let spend = guard.base.get_spend(&vault)?.or(guard.base.get_spend(&connector)?);
-            let timelocked = repay.input.last().context("a shared Repay has no input")?;
-            let age_blocks = (guard.base.get_confirmation(&timelocked.previous_output.txid)?)
-                .map(|parent| tip.count_blocks_since(parent.position.height));
-            if spend.is_some_and(|spend| spend.is_final) {
-                finished.push(key);
-            } else if age_blocks >= Some(timelocked.sequence.0 + grace_blocks)
-                && settled.get_claim_verdict(&claim_root, vault_index) == Some(true)
-            {
-                overdue.push(wrap_repay(Class::Routine, repay));
-            }
-        }
-        drop(settled);
+        let tip = guard.base.get_tip_height();
+        let overdue = run_blocking(&guard, move |guard| list_overdue_repays(guard, tip)).await?;
         guard.broadcaster.submit(overdue).await;
-        if !finished.is_empty() {
-            guard.database.write(|batch| {
-                finished.iter().try_for_each(|key| batch.remove(SHARED_REPAYS, key))
-            })?;
-        }
-        guard.base.wait_for_tip(tip.add_blocks(grace_blocks)).await;
+        guard.base.wait_for_tip(tip.add_blocks(guard.genesis.parameters.select_timeout)).await;
     }
+}
+
+/// Also deletes the Repays that can no longer confirm.
+fn list_overdue_repays(guard: &Guard, tip: BaseHeight) -> anyhow::Result<Vec<Broadcast>> {
+    let (parameters, settled) = (&guard.genesis.parameters, guard.settlement.get_view());
+    let max_fee = Amount(parameters.challenge_reward.0 / PEER_FEE_DIVISOR);
+    let (mut overdue, mut finished) = (Vec::new(), Vec::new());
+    for (key @ (claim_root, vault_index), bytes) in guard.database.list(SHARED_REPAYS)? {
+        let repay: Transaction = deserialize(&bytes)?;
+        let [vault, connector] = [VAULT_INPUT_INDEX, CONNECTOR_INPUT_INDEX]
+            .map(|index| repay.input[index].previous_output);
+        let spend = guard.base.get_spend(&vault)?.or(guard.base.get_spend(&connector)?);
+        let timelocked = repay.input.last().context("a shared Repay has no input")?;
+        let age_blocks = (guard.base.get_confirmation(&timelocked.previous_output.txid)?)
+            .map(|parent| tip.count_blocks_since(parent.position.height));
+        if spend.is_some_and(|spend| spend.is_final) {
+            finished.push(key);
+        } else if age_blocks >= Some(timelocked.sequence.0 + parameters.select_timeout)
+            && settled.get_claim_verdict(&claim_root, vault_index) == Some(true)
+        {
+            let fee_cap = sum_outputs(&repay).min(max_fee);
+            overdue.push(wrap_repay(Class::Routine, repay, fee_cap));
+        }
+    }
+    if !finished.is_empty() {
+        guard
+            .database
+            .write(|batch| finished.iter().try_for_each(|key| batch.remove(SHARED_REPAYS, key)))?;
+    }
+    Ok(overdue)
 }

@@ -406,7 +406,6 @@ fn check_redeem_before_transfer(recorded_debits: &[u64]) {
 
 /// A deferred transfer has used its nonce, and waits for a credit that the outage has delayed.
 #[test]
-#[should_panic(expected = "the receipt is void with settled_nonce 1")]
 fn posted_redeem_leaves_the_funds_of_a_deferred_transfer() {
     let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
     network.fund_genesis();
@@ -423,8 +422,10 @@ fn posted_redeem_leaves_the_funds_of_a_deferred_transfer() {
     network.log_segment(Segment::Operations(vec![encode(&network.sign_action(WATCHER, transfer))]));
     network.mine_blocks(1);
 
-    // With nonce 0 the reservation lasts, and the transfer executes.
-    for settled_nonce in [0, network.state.get_account(&WATCHER.get_address()).nonce] {
+    assert_eq!(network.state.get_account(&WATCHER.get_address()).nonce, 1);
+    for settled_nonce in
+        [0, super::own_transfers::read_settled_nonce(&network.state, &WATCHER.get_address())]
+    {
         let (mut network, parameters) = (network.clone(), network.config.parameters.clone());
         let mut redeemer = Redeemer::new(WATCHER.get_address(), 0);
         redeemer.set_reserved_amount(sum_unsettled_debits(&database, settled_nonce).unwrap());

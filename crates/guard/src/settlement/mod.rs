@@ -34,7 +34,9 @@ pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};
 pub use handle::{GenesisLoader, SettledView, SettlementHandle};
 pub use joining::DEFAULT_MAX_REPLAY_BLOCKS;
-pub use posting::{is_in_replica, list_solo_postable, post_prefix_data};
+pub use posting::{
+    PostingRisk, compute_posting_reserve, is_in_replica, list_solo_postable, post_prefix_data,
+};
 
 use crate::{Guard, Service};
 

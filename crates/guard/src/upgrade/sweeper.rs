@@ -126,8 +126,10 @@ fn take_due_sweeps(
         {
             let transaction = sweep.to_transaction()?;
             let anchor_vout = transaction.output.len() as u32 - 2;
-            let broadcast =
-                Broadcast::new(Class::Reject, transaction).with_open_anchor(anchor_vout);
+            let value = transaction.output.iter().map(|it| it.value.to_sat()).sum::<u64>().max(1);
+            let broadcast = Broadcast::new(Class::Reject, transaction)
+                .with_open_anchor(anchor_vout)
+                .with_value(value);
             broadcasts.push(broadcast.with_deadline(tip.add_blocks(parameters.challenge_window)));
             *is_submitted = true;
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 use tovana_ledger::Queries;
 use tovana_protocol::{Address, Amount, BaseHeight};
 use tovana_state::Tree;
@@ -53,11 +54,17 @@ pub(crate) fn sum_ledger_capital(ledger: &Tree, address: Address) -> CapitalInUs
     capital
 }
 
-/// Is empty while the replica does not answer.
+/// Reads the settled ledger if the replica's head is behind it, as in forced progress, or if the
+/// replica does not answer.
 pub(crate) async fn fetch_capital_in_use(context: &Context) -> CapitalInUse {
-    let Ok((imported_height, mut capital)) = context.replica.call(&GetCapitalInUse {}).await else {
-        return CapitalInUse::new();
-    };
+    let head = context.replica.call(&GetCapitalInUse {}).await.ok();
+    let settled = &context.settlement.get_view().ledger;
+    let settled_height = settled.get_imported_height();
+    let (imported_height, mut capital) =
+        head.filter(|(height, _)| *height >= settled_height).unwrap_or_else(|| {
+            let address = context.keys.get_address();
+            (settled_height, block_in_place(|| sum_ledger_capital(settled, address)))
+        });
     let fronted = context.sum_payouts_after(imported_height);
     capital.insert(Location::Fronted, CapitalPart::from_amount(fronted));
     capital

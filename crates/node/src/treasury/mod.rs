@@ -2,7 +2,6 @@
 
 pub(crate) mod capital;
 mod coin_history;
-pub(crate) mod dispute_capital;
 mod import;
 pub(crate) mod messages;
 pub(crate) mod positions;

@@ -18,6 +18,7 @@ use tovana_protocol::{Amount, BaseHeight, Era, Parameters, Withdrawal};
 use self::exposure::Exposure;
 pub(super) use self::exposure::{FrontedPayout, FrontedPayoutKey};
 use super::{MAX_OFFER_COUNT, compute_block_subsidy, get_last_payable_height};
+use crate::settlement::PostingRisk;
 
 pub(super) const MAX_PAYOUT_LENGTH: usize = 128;
 /// The longest Payout for withdrawals that were in 0, 1, and 2 or more failed Payouts. Shrinking it
@@ -121,6 +122,8 @@ pub(super) struct Payer {
     /// A withdrawal that no final checkpoint has is paid only if at most this much then awaits
     /// settlement.
     pub instant_limit: Amount,
+    /// An operator's, for the checkpoints that are pending now.
+    pub posting_risk: PostingRisk,
     parameters: Parameters,
     queue: BTreeMap<Rank, Candidate>,
     /// Covers the queue and the open Payouts. Anyone can name any connector, but it is spent once.
@@ -148,6 +151,7 @@ impl Payer {
         Self {
             settled_era: era,
             instant_limit: Amount::ZERO,
+            posting_risk: PostingRisk::default(),
             parameters,
             queue,
             ranks,
@@ -292,6 +296,13 @@ impl Payer {
         self.exposure.fronted_payouts.iter().chain(open).filter(|payout| !payout.offers.is_empty())
     }
 
+    /// Returns the last height of those Payouts, and the total of their offers.
+    pub fn sum_fronted_payouts(&self) -> Option<(BaseHeight, Amount)> {
+        let height = self.list_fronted_payouts().map(|payout| payout.height).max()?;
+        let offers = self.list_fronted_payouts().flat_map(|payout| &payout.offers);
+        Some((height, sum_amounts(offers.map(|(_, amount)| *amount))))
+    }
+
     /// `payouts` is from [`Self::list_fronted_payouts`] before a restart.
     pub fn restore_fronted_payouts(&mut self, payouts: Vec<FrontedPayout>) {
         self.exposure.fronted_payouts.extend(payouts);
@@ -310,6 +321,9 @@ impl Payer {
             self.subsidy = compute_block_subsidy(&self.parameters);
         }
         let mut fronting_allowance = self.compute_fronting_allowance(available);
+        let (_, fronted) = self.sum_fronted_payouts().unwrap_or_default();
+        let reserve = self.posting_risk.compute_reserve(fronted);
+        available = available.saturating_sub(reserve.saturating_sub(self.get_spare_fees()));
         let mut instant_allowance = self.instant_limit.saturating_sub(self.sum_unsettled_payouts());
         let (mut selection, mut offers, mut lapsed) =
             (Selection::default(), Vec::new(), Vec::new());
@@ -464,11 +478,19 @@ impl Payer {
 
     /// A final checkpoint is still void if its data is demanded and every post of it is outbid. So at
     /// most half of the capital awaits settlement, or else the one vault's worth that every operator
-    /// is expected to front.
+    /// is expected to front, and never so much that the outbidding would pay.
     fn compute_fronting_allowance(&self, available: Amount) -> Amount {
         let unsettled = self.sum_unsettled_payouts();
-        let half_capital = Amount(available.saturating_add(unsettled).0 / 2);
-        half_capital.max(self.parameters.max_vault_amount).saturating_sub(unsettled)
+        let capital = available.saturating_add(unsettled);
+        let coins = capital.saturating_add(self.get_spare_fees());
+        (Amount(capital.0 / 2).max(self.parameters.max_vault_amount))
+            .min(self.posting_risk.compute_max_fronted(&self.parameters, coins))
+            .saturating_sub(unsettled)
+    }
+
+    /// Half of the coins that the liquidity leaves for the fees of repayments can pay for data too.
+    fn get_spare_fees(&self) -> Amount {
+        Amount(self.parameters.challenge_reward.0 / 8)
     }
 
     fn enqueue_candidate(&mut self, rank: Rank, candidate: Candidate) {

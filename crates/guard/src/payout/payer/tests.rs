@@ -144,6 +144,21 @@ fn offers_take_half_of_the_capital_until_settlement_also_across_a_restart() {
 }
 
 #[test]
+fn offers_leave_the_coins_that_post_the_pending_data() {
+    let count_payouts = |weights: &[u64], amount: u64, capital: u64| {
+        let mut payer = build_payer(Source::Checkpointed, &[amount; 100]);
+        payer.posting_risk = PostingRisk::new(&Parameters::default(), 40, weights);
+        list_amounts(&run_round(&mut payer, build_liquidity(capital, 0, 0), TIP).1).len()
+    };
+    // With little data, an operator with the least capital still fronts a whole vault.
+    assert_eq!(count_payouts(&[1_000; 3], VAULT, VAULT), 1);
+    assert_eq!(count_payouts(&[1_000; 3], VAULT, 8 * VAULT), 4);
+    // These are 27 and 720 blocks of 3,000 keyed payments a second.
+    assert_eq!(count_payouts(&[41_000_000; 27], VAULT / 100, VAULT), 29);
+    assert_eq!(count_payouts(&[410_000_000; 72], VAULT / 1_000, 8 * VAULT), 8);
+}
+
+#[test]
 fn lapsed_offer_and_expiring_withdrawal_are_not_paid() {
     for (source, last_height) in
         [(Source::Checkpointed, TIP.0 + 10), (Source::Settled, 5_000 - 480)]

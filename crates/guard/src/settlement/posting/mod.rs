@@ -6,8 +6,10 @@
 //! A checkpoint is cut into stripes, and each stripe is a task with its own operator on duty. So
 //! the operators share the cost, and rarely spend block space on the same segment twice.
 //!
-//! A watcher's turn comes last. A quorum chooses its log, so it spends only coins that it can spare.
+//! A watcher's turn comes last. A quorum chooses its log, so beyond what its custody can hold, it
+//! spends only coins that it can spare.
 
+mod fees;
 mod urgent;
 
 use std::collections::HashMap;
@@ -17,20 +19,21 @@ use bitcoin::hashes::siphash24;
 use futures::FutureExt as _;
 use futures::future::try_join_all;
 use tokio::sync::mpsc;
-use tovana_broadcaster::machine::compute_bid_reserve;
-use tovana_broadcaster::{Bidding, Class, Post};
-use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_broadcaster::Post;
+use tovana_chain::ToBitcoin;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYTES};
 use tovana_protocol::base::{MAX_DISPUTE_SLOTS, PostedSegments, PrefixSegments, Tag};
-use tovana_protocol::{Amount, BaseHeight, Digest, Parameters, merkle};
+use tovana_protocol::{Amount, BaseHeight, Digest, merkle};
 use tovana_transport::run_blocking;
 
+use self::fees::{PostFees, ProtectedData, compute_prefix_fees};
+pub use self::fees::{PostingRisk, compute_posting_reserve};
 pub use self::urgent::list_solo_postable;
 use self::urgent::post_urgent_data;
 use super::SettledView;
 use super::duty::{Duty, get_round_blocks};
-use crate::{Guard, NodeKind};
+use crate::Guard;
 
 /// The last post of a stripe is only partly filled, so a stripe spans many.
 const STRIPE_BYTES: u64 = 16 * MAX_POST_BYTES as u64;
@@ -100,7 +103,9 @@ fn list_demanded(view: &SettledView) -> impl Iterator<Item = CheckpointRecord> {
 }
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
-    tokio::try_join!(post_stripes(guard.clone()), post_urgent_data(guard)).map(drop)
+    // A batch waits for its last post, so protected data must not share one with lower bids.
+    let [protected, other] = [true, false].map(|it| post_urgent_data(guard.clone(), it));
+    tokio::try_join!(post_stripes(guard), protected, other).map(drop)
 }
 
 async fn post_stripes(guard: Guard) -> anyhow::Result<()> {
@@ -110,21 +115,27 @@ async fn post_stripes(guard: Guard) -> anyhow::Result<()> {
         let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
         let (demanded, committee) =
             (Vec::from_iter(list_demanded(&view)), view.ledger.get_committee());
+        let protected = ProtectedData::read(&guard, &view);
         drop(view);
-        let mut tasks = Vec::new();
+        let (mut tasks, mut weight) = (Vec::new(), 0);
         for checkpoint in demanded {
+            weight += checkpoint.get_data_weight() / committee.get_operators().len().max(1) as u64;
             if guard.settlement.data.is_stored(&checkpoint) && !is_fork(&guard, &checkpoint).await {
-                tasks
-                    .push((rounds.get(&checkpoint.index).map_or(0, |round| round + 1), checkpoint));
+                let round = rounds.get(&checkpoint.index).map_or(0, |round| round + 1);
+                tasks.push((
+                    round,
+                    protected.compute_fees(&guard, &checkpoint, weight),
+                    checkpoint,
+                ));
             }
         }
-        rounds = tasks.iter().map(|(round, checkpoint)| (checkpoint.index, *round)).collect();
+        rounds = tasks.iter().map(|(round, _, checkpoint)| (checkpoint.index, *round)).collect();
 
         let duty = Duty::new(&committee, &guard.keys.get_address());
         let (sender, receiver) = mpsc::channel(1);
         let produce = run_blocking(&guard, move |guard| {
-            tasks.iter().try_for_each(|(round, checkpoint)| {
-                build_posts(guard, checkpoint, duty, *round, &sender)
+            tasks.iter().try_for_each(|(round, fees, checkpoint)| {
+                build_posts(guard, (checkpoint, *fees), duty, *round, &sender)
             })
         });
         let mut quota = Quota::new(committee.get_operators().len());
@@ -169,9 +180,9 @@ pub async fn post_prefix_data(
                         *segment_index,
                     )
                 };
+                let fees = compute_prefix_fees(guard, &prefix);
                 let build_post = |post| {
-                    let tag = Tag::PrefixSegments(PrefixSegments { header_digest, post });
-                    build_post(guard, &tag, guard.genesis.parameters.challenge_reward)
+                    fees.build_post(&Tag::PrefixSegments(PrefixSegments { header_digest, post }))
                 };
                 let indexes = prefix.get_segment_range().filter(is_missing);
                 let log = guard.settlement.data.load_log(&prefix)?;
@@ -205,15 +216,6 @@ async fn is_fork(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
         && guard.side_chain.wait_until_synced().now_or_never().is_some()
 }
 
-/// Leaves the coins for the largest withdrawal and the bid reserve, even if all unconfirmed posts pay
-/// their cap.
-fn compute_watcher_fee_cap(parameters: &Parameters, liquidity: Amount) -> Amount {
-    let vault = parameters.max_vault_amount;
-    let spare_amount =
-        liquidity.saturating_sub(vault).saturating_sub(Amount(compute_bid_reserve(vault.0)));
-    parameters.demand_price.min(Amount(spare_amount.0 / (2 * MAX_QUOTA as u64)))
-}
-
 /// Each later round shuffles the stripes, which spreads those of an absent operator over all the
 /// others. A second operator on a stripe wastes slots, so their number doubles every other round.
 fn is_on_stripe(duty: Duty, checkpoint_index: u64, stripe_index: u64, round: u32) -> bool {
@@ -231,7 +233,7 @@ fn is_on_stripe(duty: Duty, checkpoint_index: u64, stripe_index: u64, round: u32
 /// Sends the posts for this node's stripes, without the segments that are already posted.
 fn build_posts(
     guard: &Guard,
-    checkpoint: &CheckpointRecord,
+    (checkpoint, fees): (&CheckpointRecord, PostFees),
     duty: Duty,
     round: u32,
     sender: &mpsc::Sender<DataPost>,
@@ -247,8 +249,7 @@ fn build_posts(
             && is_unposted(guard, checkpoint, *index)
     });
     let log = guard.settlement.data.load_log(checkpoint)?;
-    let fee_cap = guard.genesis.parameters.challenge_reward;
-    let build_post = |post| build_post(guard, &Tag::PostedSegments(post), fee_cap);
+    let build_post = |post| fees.build_post(&Tag::PostedSegments(post));
     send_posts(guard, (checkpoint, &log), indexes, build_post, deadline, sender)
 }
 
@@ -284,25 +285,6 @@ fn send_posts(
     Ok(())
 }
 
-/// The post has no deadline, because near one a bid follows the last block, which here holds mostly
-/// other posters' bids.
-fn build_post(guard: &Guard, tag: &Tag, operator_fee_cap: Amount) -> Post {
-    let parameters = &guard.genesis.parameters;
-    match guard.kind {
-        // A void checkpoint takes what was fronted under it.
-        NodeKind::Operator => Post::from_tag(Class::Exit, tag)
-            .with_bidding(Bidding::Escalating)
-            .with_fee_cap(operator_fee_cap.to_bitcoin()),
-        NodeKind::Watcher => {
-            let liquidity = guard.broadcaster.get_status().liquidity.to_protocol();
-            let fee_cap = compute_watcher_fee_cap(parameters, liquidity);
-            Post::from_tag(Class::Routine, tag)
-                .with_bidding(Bidding::Escalating)
-                .with_fee_cap(fee_cap.to_bitcoin())
-        }
-    }
-}
-
 fn count_full_blocks(guard: &Guard, heights: Range<u32>) -> anyhow::Result<u32> {
     let is_full = |height| {
         let block = guard.base.get_block(BaseHeight(height))?;
@@ -334,7 +316,9 @@ async fn confirm_posts(
         }
         let heights = try_join_all(confirmations).await?;
         if let Some(last_height) = heights.iter().max() {
-            let missed_block_count = count_full_blocks(guard, first_height.0..last_height.0)?;
+            let missed_heights = first_height.0..last_height.0;
+            let missed_block_count =
+                run_blocking(guard, move |guard| count_full_blocks(guard, missed_heights)).await?;
             quota.adjust_min_fee(
                 missed_block_count,
                 Amount(guard.broadcaster.get_status().fee_rate),
@@ -343,18 +327,18 @@ async fn confirm_posts(
         if heights.len() < quota.slot_count {
             return Ok(());
         }
-        if let Some(block) = guard.base.get_block(heights[heights.len() / 2])? {
-            let last_outputs = block
-                .block
-                .txdata
-                .iter()
-                .skip(1)
-                .filter_map(|transaction| transaction.output.last());
-            quota.adjust_to_block(
-                last_outputs.filter(|output| output.script_pubkey.is_op_return()).count(),
-            );
+        let height = heights[heights.len() / 2];
+        if let Some(count) = run_blocking(guard, move |guard| count_tags(guard, height)).await? {
+            quota.adjust_to_block(count);
         }
     }
+}
+
+fn count_tags(guard: &Guard, height: BaseHeight) -> anyhow::Result<Option<usize>> {
+    Ok(guard.base.get_block(height)?.map(|block| {
+        let last_outputs = block.block.txdata.iter().skip(1).filter_map(|it| it.output.last());
+        last_outputs.filter(|output| output.script_pubkey.is_op_return()).count()
+    }))
 }
 
 #[cfg(test)]
@@ -363,6 +347,7 @@ mod tests {
 
     use tovana_protocol::{Address, Parameters};
 
+    use super::fees::compute_watcher_fee_cap;
     use super::*;
 
     /// 720 blocks of 3,000 transfers a second, in 72 checkpoints.

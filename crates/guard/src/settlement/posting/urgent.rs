@@ -13,13 +13,14 @@ use std::ops::Range;
 use tokio::sync::mpsc;
 use tovana_ledger::schedule::{self, CheckpointRecord, MAX_POST_BYTES};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{Amount, BaseHeight, Parameters, merkle};
+use tovana_protocol::{BaseHeight, Parameters, merkle};
 use tovana_state::ReadStore;
 use tovana_transport::run_blocking;
 
+use super::fees::{PostFees, ProtectedData};
 use super::{
-    DataPost, MAX_QUOTA, Quota, SHARED_SLOT_COUNT, build_post, confirm_posts,
-    count_stripe_segments, is_demanded, is_fork, is_unposted, send_posts,
+    DataPost, MAX_QUOTA, Quota, SHARED_SLOT_COUNT, confirm_posts, count_stripe_segments,
+    is_demanded, is_fork, is_unposted, send_posts,
 };
 use crate::settlement::SettledView;
 use crate::{Guard, NodeKind};
@@ -62,7 +63,7 @@ fn get_overdue_height(checkpoint: &CheckpointRecord, parameters: &Parameters) ->
 }
 
 /// Returns the blocks over which an operator spreads its stripes, if `weight` is demanded in all.
-fn count_spread_blocks(parameters: &Parameters, weight: u64) -> u32 {
+pub(super) fn count_spread_blocks(parameters: &Parameters, weight: u64) -> u32 {
     let block_count = weight / (POSTS_PER_SPREAD_BLOCK * MAX_POST_BYTES as u64);
     block_count.min((parameters.max_availability_delay / 4).into()) as u32
 }
@@ -75,14 +76,6 @@ fn compute_delay_blocks(spread_blocks: u32, fraction: f64) -> u32 {
     (f64::from(spread_blocks) * (1.0 + fraction.log2() / DOUBLING_COUNT)).max(0.0) as u32
 }
 
-/// Returns the most that an operator bids for one post, if `weight` is demanded up to its checkpoint.
-/// Operators can fill blocks together and raise each other's bids, so those posts share one vault's
-/// amount. Later checkpoints do not count, because a quorum can add them with no data.
-fn compute_fee_cap(parameters: &Parameters, weight: u64) -> Amount {
-    let post_count = weight.div_ceil(MAX_POST_BYTES as u64).max(1);
-    Amount(parameters.max_vault_amount.0 / post_count).min(parameters.challenge_reward)
-}
-
 struct Stripe {
     /// The settled height from which this node posts what is missing.
     due_height: BaseHeight,
@@ -92,7 +85,7 @@ struct Stripe {
 /// This node's work on one overdue checkpoint.
 struct Task {
     checkpoint: CheckpointRecord,
-    fee_cap: Amount,
+    fees: PostFees,
     log: Option<merkle::Tree>,
     stripes: Vec<Stripe>,
 }
@@ -102,7 +95,7 @@ impl Task {
         checkpoint: CheckpointRecord,
         parameters: &Parameters,
         spread_blocks: u32,
-        fee_cap: Amount,
+        fees: PostFees,
     ) -> Self {
         let (range, length) = (checkpoint.get_segment_range(), count_stripe_segments(&checkpoint));
         let overdue_height = get_overdue_height(&checkpoint, parameters);
@@ -114,11 +107,12 @@ impl Task {
         // Watchers have no delay, and must not all begin with the same stripe.
         let first_index = rand::random_range(..stripes.len());
         stripes.rotate_left(first_index);
-        Self { checkpoint, fee_cap, log: None, stripes }
+        Self { checkpoint, fees, log: None, stripes }
     }
 }
 
-pub(super) async fn post_urgent_data(guard: Guard) -> anyhow::Result<()> {
+/// Posts either the checkpoints of [`ProtectedData`], or the others.
+pub(super) async fn post_urgent_data(guard: Guard, is_protected: bool) -> anyhow::Result<()> {
     let (parameters, mut tasks) = (&guard.genesis.parameters, HashMap::<u64, Task>::new());
     // A watcher's bids are capped, and an operator's loss depends on every one of these posts.
     let slot_count = match guard.kind {
@@ -147,19 +141,23 @@ pub(super) async fn post_urgent_data(guard: Guard) -> anyhow::Result<()> {
         };
         demanded.retain(|checkpoint| is_overdue(&view, checkpoint));
         let (height, mut previous_tasks) = (view.height, std::mem::take(&mut tasks));
+        let protected = ProtectedData::read(&guard, &view);
         drop(view);
         let mut earlier_weight = 0;
         for checkpoint in demanded {
             earlier_weight += checkpoint.get_data_weight();
+            if protected.contains(&checkpoint) != is_protected {
+                continue;
+            }
+            let fees = protected.compute_fees(&guard, &checkpoint, earlier_weight);
             if let Some(task) = previous_tasks.remove(&checkpoint.index) {
-                tasks.insert(checkpoint.index, task);
+                tasks.insert(checkpoint.index, Task { fees, ..task });
             } else if guard.settlement.data.is_stored(&checkpoint)
                 && !is_fork(&guard, &checkpoint).await
             {
-                let fee_cap = compute_fee_cap(parameters, earlier_weight);
                 tasks.insert(
                     checkpoint.index,
-                    Task::new(checkpoint, parameters, spread_blocks, fee_cap),
+                    Task::new(checkpoint, parameters, spread_blocks, fees),
                 );
             }
         }
@@ -187,7 +185,7 @@ fn send_due_stripes(
     sender: &mpsc::Sender<DataPost>,
 ) -> anyhow::Result<()> {
     let mut due = Vec::new();
-    for Task { checkpoint, fee_cap, log, stripes } in tasks.values_mut() {
+    for Task { checkpoint, fees, log, stripes } in tasks.values_mut() {
         stripes.retain(|stripe| {
             stripe.due_height > height
                 || stripe.indexes.clone().any(|index| is_unposted(guard, checkpoint, index))
@@ -199,14 +197,14 @@ fn send_due_stripes(
             };
             let due_stripes = stripes.iter().filter(|stripe| stripe.due_height <= height);
             let (checkpoint, log) = (&*checkpoint, &*log);
-            due.extend(due_stripes.map(|stripe| (stripe, checkpoint, log, *fee_cap)));
+            due.extend(due_stripes.map(|stripe| (stripe, checkpoint, log, *fees)));
         }
     }
     due.sort_by_key(|(stripe, checkpoint, ..)| (stripe.due_height, checkpoint.index));
-    due.into_iter().try_for_each(|(stripe, checkpoint, log, fee_cap)| {
+    due.into_iter().try_for_each(|(stripe, checkpoint, log, fees)| {
         let indexes = stripe.indexes.clone().filter(|index| is_unposted(guard, checkpoint, *index));
         let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
-        let build_post = |post| build_post(guard, &Tag::PostedSegments(post), fee_cap);
+        let build_post = |post| fees.build_post(&Tag::PostedSegments(post));
         send_posts(guard, (checkpoint, log), indexes, build_post, deadline, sender)
     })
 }
