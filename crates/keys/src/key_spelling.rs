@@ -36,19 +36,36 @@ pub fn decompose_key(text: &str) -> Option<String> {
     Some(normalize_text(text, Form::Nfd)).filter(|decomposed| decomposed != text)
 }
 
-/// Control characters, the soft hyphen, zero-width and directional marks, and the byte order mark.
+/// Control characters, every `Default_Ignorable_Code_Point` of Unicode, the annotation characters and
+/// the blank Braille pattern.
 fn is_invisible(character: char) -> bool {
     character.is_control()
         || matches!(
             character,
-            '\u{ad}' | '\u{61c}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}'
-                | '\u{2060}'..='\u{206f}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}'
+            '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{115f}'..='\u{1160}' | '\u{17b4}'..='\u{17b5}'
+                | '\u{180b}'..='\u{180f}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}'
+                | '\u{2060}'..='\u{206f}' | '\u{2800}' | '\u{3164}' | '\u{fe00}'..='\u{fe0f}'
+                | '\u{feff}' | '\u{ffa0}' | '\u{fff0}'..='\u{fffb}' | '\u{1bca0}'..='\u{1bca3}'
+                | '\u{1d173}'..='\u{1d17a}' | '\u{e0000}'..='\u{e0fff}'
         )
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_default_ignorable_code_point_is_refused() {
+        let ignorable = regex::Regex::new(r"\p{Default_Ignorable_Code_Point}").unwrap();
+        let characters = String::from_iter('\0'..=char::MAX);
+        for found in ignorable.find_iter(&characters) {
+            let text = format!("2027{}-05", found.as_str());
+            assert_eq!(
+                check_key_spelling(&text).map_err(|it| it.normalized),
+                Err("2027-05".into())
+            );
+        }
+    }
 
     #[test]
     fn only_one_of_the_spellings_that_look_the_same_is_accepted() {
