@@ -200,11 +200,13 @@ def test_deposit_is_found_before_its_block(page: Page, devnet: Devnet, tmp_path:
             raise InterruptedError(progress["txid"])
 
     with pause_mining(devnet):
-        devnet.mine_blocks(6)
-        with pytest.raises(InterruptedError) as raised:
-            user.open_wallet().make_deposit(
-                125_000, idempotency_key="a", on_progress=stop_at_broadcast
-            )
+        # The first transaction is the funding of the key.
+        for _ in range(2):
+            devnet.mine_blocks(6)
+            with pytest.raises(InterruptedError) as raised:
+                user.open_wallet().make_deposit(
+                    125_000, idempotency_key="a", on_progress=stop_at_broadcast
+                )
         submit_search(page, str(raised.value))
         expect(page.locator("#result")).to_contain_text(re.compile("Waiting for a block.*125,000"))
 

@@ -37,9 +37,13 @@ def test_killed_deposits_are_credited_once(user: User) -> None:
     # The coins would cover a third deposit.
     user.request_coins(2 * AMOUNT, 3)
     with pause_mining(user.devnet):
+        call = f"wallet.make_deposit({AMOUNT}, idempotency_key=%r, on_progress=on_progress)"
+        for key in keys:
+            user.run_until_killed(call % key, "confirmed")
+        # A deposit is signed once its funding is final.
+        user.devnet.mine_blocks(6)
         for key, kill_point in [("a", "registered"), ("b", "broadcast"), ("a", "broadcast")]:
-            call = f"make_deposit({AMOUNT}, idempotency_key={key!r}, on_progress=on_progress)"
-            user.run_until_killed(f"wallet.{call}", kill_point)
+            user.run_until_killed(call % key, kill_point)
     assert wallet.list_unfinished_keys() == keys
     resumed = [wallet.resume_operation(key) for key in keys]
     deposits = [wallet.make_deposit(AMOUNT, idempotency_key=key) for key in keys]

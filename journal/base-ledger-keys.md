@@ -1,5 +1,7 @@
 # Names of deposits and base payments
 
+A payment now [waits until its funding is final](final-key-coin.md), which replaces parts of this design.
+
 ## The problem
 
 A [check under faults](fault-check-of-the-engine.md) left four wrong answers around named deposits, and `send-base` had no name at all.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tovana_ledger::get_payment_record_key;
-use tovana_platform::time::get_unix_time_ms;
-use tovana_protocol::{Address, Header, decode};
+use tovana_platform::time::{Instant, get_unix_time_ms, sleep};
+use tovana_protocol::{Address, BaseHeight, Header, decode};
 
 use crate::api::{Account, AccountProof, AccountProofQuery, PaymentRecord, route};
 use crate::poll::Poll;
@@ -17,6 +17,7 @@ use crate::{Client, ClientError, IdempotencyKey, NodeClient, NodeError, PathPara
 
 /// How stale a lying node can make a proved read. It also allows for the error of the local clock.
 const MAX_ROOT_AGE: Duration = Duration::from_secs(5);
+const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AccountRead {
@@ -91,15 +92,9 @@ impl Client {
     ) -> Result<(Option<PaymentRecord>, bool), ClientError> {
         let parameters: PathParameters = &[&sender, &key.0];
         let poll = Poll::for_proof(self);
-        let ask = |node| async move {
-            let proof =
-                self.request_proof(node, &route::GET_PAYMENT_RECORD_PROOF, parameters).await?;
-            let value =
-                self.get_verifier().verify_value(&get_payment_record_key(sender, key.0), &proof)?;
-            value.map(decode).transpose().map_err(NodeError::from_invalid)
-        };
+        let ask = |node| self.request_proved_record(node, sender, key);
         if self.trusts_quorum
-            && let Ok(record) = poll.run(self, ask, |_, _| true).await
+            && let Ok((record, _)) = poll.run(self, ask, |_, _| true).await
         {
             return Ok((record, true));
         }
@@ -108,6 +103,45 @@ impl Client {
         };
         let poll = Poll::for_read(self, self.get_honest_threshold());
         Ok((poll.run_with_fallback(self, ask, Option::eq, Option::is_none).await?, false))
+    }
+
+    /// Like [`Self::read_key_record`], from a state that has imported the final base block `height`,
+    /// or else from one that is newer than this call.
+    pub async fn read_key_record_after_import(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+        height: BaseHeight,
+    ) -> Result<Option<PaymentRecord>, ClientError> {
+        let (start, mut import_height) = (Instant::now(), None);
+        // After this time, a root from before the call is too old under any accepted clock error.
+        while start.elapsed() <= 2 * MAX_ROOT_AGE {
+            let ask = |node| self.request_proved_record(node, sender, key);
+            if self.trusts_quorum
+                && let Ok((record, header)) = Poll::for_proof(self).run(self, ask, |_, _| true).await
+                && header.base_height >= height
+                // A root trails its header by one block.
+                && (header.height > *import_height.get_or_insert(header.height) || record.is_some())
+            {
+                return Ok(record);
+            }
+            sleep(IMPORT_POLL_INTERVAL).await;
+        }
+        Ok(self.read_key_record(sender, key).await?.0)
+    }
+
+    async fn request_proved_record(
+        &self,
+        node: NodeClient,
+        sender: Address,
+        key: IdempotencyKey,
+    ) -> Result<(Option<PaymentRecord>, Header), NodeError> {
+        let parameters: PathParameters = &[&sender, &key.0];
+        let proof = self.request_proof(node, &route::GET_PAYMENT_RECORD_PROOF, parameters).await?;
+        let value =
+            self.get_verifier().verify_value(&get_payment_record_key(sender, key.0), &proof)?;
+        let record = value.map(decode).transpose().map_err(NodeError::from_invalid)?;
+        Ok((record, proof.certified_header.header))
     }
 
     async fn request_proved_account(

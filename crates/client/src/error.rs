@@ -130,6 +130,12 @@ impl ClientError {
         }
     }
 
+    /// Whether the base ledger has refused a transaction that may be valid on another chain.
+    pub fn is_temporary_rejection(&self) -> bool {
+        use tovana_base_client::ClientError::Rejected;
+        matches!(self, Self::Base(Rejected(rejection)) if !rejection.reason.is_permanent())
+    }
+
     /// Returns the API's code for the same condition, if it has one.
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {

@@ -191,6 +191,24 @@ impl Client {
         self.find_receipt(fetch, |operation| has_nonce(operation, sender, nonce)).await
     }
 
+    /// Whether a watcher answers, and none shows an action with `nonce`. Without a quorum that is all
+    /// that a node can say, so it does not show that the log will never have one.
+    pub async fn is_nonce_unlogged(&self, sender: Address, nonce: u64) -> bool {
+        let Ok(watchers) = self.restrict_to_watchers() else { return false };
+        let ask = |node: NodeClient| async move {
+            match node.call(&route::GET_RECEIPT_BY_NONCE, &[&sender, &nonce], &()).await {
+                Err(NodeError::Refused(refusal))
+                    if matches!(refusal.code, ErrorCode::NotFound | ErrorCode::Unavailable) =>
+                {
+                    Ok(true)
+                }
+                receipt => self.verify_receipt(&node, receipt?).await.map(|_| false),
+            }
+        };
+        let answers = watchers.ask_all(READ_TIMEOUT, ask).await;
+        !answers.is_empty() && answers.into_iter().all(|is_absent| is_absent)
+    }
+
     /// Returns a verified proof of the operation against one node's newest state root.
     pub async fn get_state_proof(&self, id: OperationId) -> Result<StateProof, ClientError> {
         let ask = |node: NodeClient| async move {

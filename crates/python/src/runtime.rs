@@ -38,6 +38,11 @@ pub fn run_task<T: Send, Task: Future<Output = Result<T>> + Send>(
     run_task_with_progress(py, None, |_| task())
 }
 
+/// Runs a short `task` to its end without the GIL, after a [`run_task`] of the same call.
+pub fn run_uninterrupted<T: Send>(py: Python, task: impl Future<Output = T> + Send) -> T {
+    py.detach(|| RUNTIME.0.block_on(task))
+}
+
 /// Like [`run_task`], and passes each event to `on_progress`, whose exception also cancels `task`.
 pub fn run_task_with_progress<T: Send, Task: Future<Output = Result<T>> + Send>(
     py: Python,

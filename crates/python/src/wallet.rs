@@ -13,14 +13,14 @@ use tovana_wallet::json::{
     describe_event, describe_link_report, describe_link_status, describe_report, describe_request,
 };
 use tovana_wallet::{
-    Engine, Kind, LinkRequest, Payee, PaymentRequest, Request, ResumeOptions, SqliteEngine,
-    SqliteStore, Store as _, Terms,
+    Engine, Kind, LinkRequest, Outcome, Payee, PaymentRequest, Request, ResumeOptions,
+    SqliteEngine, SqliteStore, Store as _, Terms,
 };
 
 use crate::client::Client;
 use crate::error::{Error, Result};
 use crate::import::import_released_store;
-use crate::runtime::{run_task, run_task_with_progress};
+use crate::runtime::{run_task, run_task_with_progress, run_uninterrupted};
 
 #[pyclass(frozen, module = "tovana._native")]
 pub struct Wallet {
@@ -181,9 +181,13 @@ impl Wallet {
     }
 
     fn collect_link(&self, py: Python, url: &str) -> Result<String> {
-        run_task(py, async || {
-            Ok(describe_link_report(&self.engine.collect_link(&url.parse()?).await?).to_string())
-        })
+        let link = url.parse()?;
+        let report = run_task(py, async || Ok(self.engine.collect_link(&link).await?))?;
+        // An interrupted call has reported nothing, so only one that returns acknowledges.
+        if matches!(report.outcome, Outcome::Paid) && !report.is_repeat {
+            run_uninterrupted(py, self.engine.acknowledge_link(&link))?;
+        }
+        Ok(describe_link_report(&report).to_string())
     }
 
     fn cancel_link(&self, py: Python, url: &str) -> Result<String> {

@@ -8,13 +8,12 @@ use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tovana_client::api::ErrorCode;
-use tovana_client::{ClientError, Conflict, IdempotencyKey, Wallet, generate_sequence};
+use tovana_client::{ClientError, Coin, Conflict, IdempotencyKey, Wallet, generate_sequence};
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::Amount;
 use tovana_protocol::base::{OutputKey, TxOut, Txid};
 
 use crate::call::{COIN_LOCK, Call};
-use crate::funding::KeyUse;
 use crate::{
     Error, Event, Failure, Method, Payee, Proof, Quote, Record, Signer, State, Store, Transport,
 };
@@ -124,63 +123,110 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 false,
             ),
             Some(key) => {
-                let Some(coins) = self.list_funded_coins(record, key).await? else {
-                    return Ok(Quote::default());
+                let Some(needs_funding) = self.check_base_key(record, key).await? else {
+                    return self.set_fallback_fee(record, fee).await.map(|()| Quote::default());
                 };
                 let client = self.get_coin_client()?;
                 let fee = client.select_fee(fee, client.quote_base_fee(), amount).await?;
-                if coins.is_empty() {
-                    self.sign_funding(record, key, amount.saturating_add(fee), fee).await?;
+                if needs_funding {
+                    self.sign_funding(key, amount.saturating_add(fee), fee).await?;
                 }
-                (fee, coins.is_empty())
+                (fee, needs_funding)
             }
         };
         record.method = Method::BasePayment { key, fee, funding: None };
         Ok(Quote::new(record, fee).add_merge_fee(has_funding.then_some(fee)))
     }
 
-    /// Returns `None` if `key` has a payment or a cancellation already.
-    async fn sign_funded_payment(
+    /// Gives `record`, which follows another device's transaction, a fee for the case that the base
+    /// ledger drops that one.
+    pub(crate) async fn set_fallback_fee(
         &self,
         record: &mut Record,
-        key: IdempotencyKey,
-    ) -> Result<Option<(BaseFunding, Amount)>, Error> {
-        let Some((coins, fee)) = self.obtain_funded_coins(record, key).await? else {
-            return Ok(None);
-        };
-        let ((destination, amount), wallet) = (get_payment(record), self.get_coin_wallet()?);
-        let inputs = Vec::from_iter(coins.iter().map(|coin| coin.outpoint));
+        given_fee: Option<Amount>,
+    ) -> Result<(), Error> {
+        if record.get_base_fee() == Some(Amount::ZERO) && !record.is_finished() {
+            let amount = record.rows[0].terms.amount;
+            let new_fee =
+                given_fee.unwrap_or(self.get_coin_client()?.quote_base_fee().await?.min(amount));
+            match &mut record.method {
+                Method::Deposit { fee, max_fee, .. } => {
+                    (*fee, *max_fee) = (new_fee, new_fee.max(*max_fee))
+                }
+                Method::BasePayment { fee, .. } => *fee = new_fee,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Signs the payment of `record` from its key's `coin`. Other coins pay what that lacks of `fee`,
+    /// if there are any. Also returns the signed fee.
+    async fn sign_keyed_payment(
+        &self,
+        record: &Record,
+        (key, coin): (IdempotencyKey, Coin),
+        fee: Amount,
+    ) -> Result<(BaseFunding, Amount), Error> {
+        let (destination, amount) = get_payment(record);
         let outputs =
             vec![TxOut::to_key(destination, amount).to_bitcoin(), self.build_payment_marker(key)];
+        let inputs = [coin.outpoint];
+        let sign = |fee| self.sign_keyed_spend(&inputs, generate_sequence(), outputs.clone(), fee);
+        match sign(fee).await {
+            Err(Error::Client(ClientError::InsufficientCoins { .. })) => {
+                let spare = coin.amount.to_protocol().saturating_sub(amount);
+                Ok((sign(spare).await?, spare))
+            }
+            result => Ok((result?, fee)),
+        }
+    }
+
+    async fn sign_keyed_spend(
+        &self,
+        inputs: &[OutPoint],
+        sequence: Sequence,
+        outputs: Vec<bitcoin::TxOut>,
+        fee: Amount,
+    ) -> Result<BaseFunding, Error> {
+        let (wallet, avoided) = (self.get_coin_wallet()?, self.list_avoided_coins().await?);
         let transaction =
-            wallet.sign_replacement(&inputs, generate_sequence(), outputs, fee).await?;
+            wallet.sign_extended_spend(inputs, sequence, outputs, fee, &avoided).await?;
         let ancestors = wallet.list_unsettled_ancestors(&transaction).await?;
-        Ok(Some((BaseFunding { transaction, ancestors, anchor_vout: None }, fee)))
+        Ok(BaseFunding { transaction, ancestors, anchor_vout: None })
+    }
+
+    pub(crate) async fn pay_base(&self, record: &mut Record) -> Result<(), Error> {
+        while !record.is_finished() {
+            let key_coin = match record.get_base_key() {
+                Some(key) => self.obtain_key_coin(record, key).await?.map(|coin| (key, coin)),
+                None => None,
+            };
+            if !record.is_finished() {
+                self.send_base_payment(record, key_coin).await?;
+            }
+        }
+        Ok(())
     }
 
     /// A record without a key is stored only with its transaction, or two copies could each sign one.
-    pub(crate) async fn pay_base(&self, record: &mut Record) -> Result<(), Error> {
-        self.check_signed_transaction(record).await?;
+    /// One with a key stays open if its transaction loses an input.
+    async fn send_base_payment(
+        &self,
+        record: &mut Record,
+        key_coin: Option<(IdempotencyKey, Coin)>,
+    ) -> Result<(), Error> {
         let ((destination, amount), payer) = (get_payment(record), self.get_base_payer()?);
         let Method::BasePayment { key, fee, funding } = record.method.clone() else {
-            return Ok(());
+            unreachable!("the caller has matched the method");
         };
         let (is_new, mut lock) = (funding.is_none(), None);
-        let funding = match (funding, key) {
-            (Some(funding), _) => funding,
-            (None, Some(key)) if record.is_cancelling => {
-                return self.end_base_key(record, key).await;
-            }
-            (None, _) => {
+        let funding = match funding {
+            Some(funding) => funding,
+            None => {
                 lock = Some(self.acquire_lock(COIN_LOCK).await?);
-                let (funding, fee) = match key {
-                    Some(key) => match self.sign_funded_payment(record, key).await? {
-                        Some(signed) => signed,
-                        None => {
-                            drop(lock);
-                            return self.follow_base_key(record, key).await;
-                        }
-                    },
+                let (funding, fee) = match key_coin {
+                    Some(key_coin) => self.sign_keyed_payment(record, key_coin, fee).await?,
                     None => {
                         let reserved = self.list_reserved_coins().await?;
                         (payer.fund_payment(destination, amount, fee, reserved).await?, fee)
@@ -202,9 +248,11 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 self.progress.lock().paid_count += usize::from(is_new);
                 build_paid(txid)
             }
-            Err(error @ ClientError::PaymentConflict(_)) if key.is_some() => {
-                lock.lock().take();
-                return self.end_transaction(record, ErrorCode::InvalidOperation, error).await;
+            Err(ClientError::PaymentConflict(_) | ClientError::MissingParent { .. })
+                if key.is_some() =>
+            {
+                record.forget_transaction();
+                State::Open
             }
             Err(ClientError::PaymentConflict(conflict)) => {
                 self.resolve_conflict(&funding.transaction, conflict).await?
@@ -244,6 +292,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     pub(crate) async fn refresh_base_payment(&self, record: &mut Record) -> Result<(), Error> {
         let Method::BasePayment { key: None, funding: Some(funding), .. } = &record.method else {
             if let Some(txid) = self.refresh_base_key(record).await?
+                && !record.rows.is_empty()
                 && self.get_coin_client()?.is_transaction_final(txid).await?
             {
                 record.rows[0].state = build_paid(txid);
@@ -268,8 +317,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         new_fee: Amount,
     ) -> Result<(), Error> {
         let is_open = !record.is_finished();
-        let Method::BasePayment { fee, funding, .. } = &mut record.method else { return Ok(()) };
-        let Some(BaseFunding { transaction, .. }) = funding else {
+        let Method::BasePayment { key, fee, funding } = &mut record.method else { return Ok(()) };
+        let Some(funding) = funding else {
             *fee = if is_open { new_fee } else { *fee };
             return Ok(());
         };
@@ -279,16 +328,17 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
         if is_open && new_fee > *fee {
             // The last output is the change.
-            let payment_count = transaction.output.len().saturating_sub(1).max(1);
-            let (inputs, payment) =
-                (list_inputs(transaction), transaction.output[..payment_count].to_vec());
-            let replace = self.get_coin_wallet()?.sign_replacement(
-                &inputs,
-                transaction.input[0].sequence,
-                payment,
-                new_fee,
-            );
-            (*transaction, *fee) = (replace.await?, new_fee);
+            let Transaction { input, output, .. } = &funding.transaction;
+            let payment = output[..output.len().saturating_sub(1).max(1)].to_vec();
+            let (inputs, sequence) = (list_inputs(&funding.transaction), input[0].sequence);
+            if key.is_some() {
+                *funding = self.sign_keyed_spend(&inputs, sequence, payment, new_fee).await?;
+            } else {
+                let wallet = self.get_coin_wallet()?;
+                funding.transaction =
+                    wallet.sign_replacement(&inputs, sequence, payment, new_fee).await?;
+            }
+            *fee = new_fee;
             self.save_record(record).await?;
         }
         Ok(())
@@ -297,26 +347,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     /// Spends the inputs of a deposit or a base payment back to the wallet. If the payment confirms
     /// first, it is followed to its end.
     pub(crate) async fn cancel_transaction(&self, record: &mut Record) -> Result<(), Error> {
-        let sequence = match &record.method {
-            Method::BasePayment { funding: Some(it), .. } => it.transaction.input[0].sequence,
-            _ => Sequence::MAX,
-        };
-        // A package's rate is the mean fee, rounded down, of a transaction and its unconfirmed ancestors.
-        let increase = Amount(1 + record.list_ancestors().len() as u64);
-        let min_fee = record.get_base_fee().unwrap_or_default().saturating_add(increase);
-        let rate = self.get_coin_client()?.quote_base_fee().await?;
-        let fee = rate.min(record.rows[0].terms.amount).max(min_fee);
-        let inputs = record.list_reserved_coins();
-        let has_inputs = match self.restore_funding(record).await?.map(KeyUse::into_coins) {
-            Some(Some(coins)) => {
-                inputs.iter().all(|input| coins.iter().any(|it| it.outpoint == *input))
-            }
-            Some(None) => false,
-            None => !inputs.is_empty(),
-        };
-        if has_inputs && self.spend_back(&inputs, sequence, fee).await? {
+        if record.get_base_key().is_none() && self.spend_back(record).await? {
             record.fail_due_rows(&Failure::Cancelled);
-            return Ok(());
         }
         match record.method {
             Method::Deposit { .. } => self.pay_deposit(record).await,
@@ -324,14 +356,30 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
     }
 
-    /// Spends `inputs` into one coin of the wallet, and waits until that or a conflicting
-    /// transaction is final. Returns whether it was this one.
-    pub(crate) async fn spend_back(
-        &self,
-        inputs: &[OutPoint],
-        sequence: Sequence,
-        fee: Amount,
-    ) -> Result<bool, Error> {
+    /// Broadcasts the stored ancestors of the transaction of `record`. A confirmed one may be refused.
+    pub(crate) async fn restore_ancestors(&self, record: &Record) -> Result<(), Error> {
+        for ancestor in record.list_ancestors().iter().rev() {
+            self.get_coin_client()?.broadcast_transaction(ancestor).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Spends the inputs of `record`, which has no key, into one coin of the wallet, and waits until
+    /// that or a conflicting transaction is final. Returns whether it was this one.
+    async fn spend_back(&self, record: &Record) -> Result<bool, Error> {
+        let (client, inputs) = (self.get_coin_client()?, &record.list_signed_inputs());
+        if inputs.is_empty() {
+            return Ok(false);
+        }
+        let sequence = match &record.method {
+            Method::BasePayment { funding: Some(it), .. } => it.transaction.input[0].sequence,
+            _ => Sequence::MAX,
+        };
+        // A package's rate is the mean fee, rounded down, of a transaction and its unconfirmed ancestors.
+        let increase = Amount(1 + record.list_ancestors().len() as u64);
+        let min_fee = record.get_base_fee().unwrap_or_default().saturating_add(increase);
+        let fee = client.quote_base_fee().await?.min(record.rows[0].terms.amount).max(min_fee);
+        self.restore_ancestors(record).await?;
         let wallet = self.get_coin_wallet()?;
         let transaction = wallet.sign_replacement(inputs, sequence, Vec::new(), fee).await?;
         let txid = transaction.compute_txid().to_protocol();

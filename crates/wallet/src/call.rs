@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tovana_client::{ClientError, Wallet};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{
-    Action, Address, Amount, FormatVersion, Operation, OperationId, Receipt, Signature,
-    SignedAction,
+    Action, Address, Amount, FormatVersion, Operation, OperationId, PaymentIdentity, Receipt,
+    Signature, SignedAction,
 };
 
 use crate::{
@@ -41,8 +41,10 @@ pub(crate) struct Call<'a, S: Store, T, G> {
 
 #[derive(Default)]
 pub(crate) struct Progress {
-    /// Whether the store has the payment. From then on no error means that it will not execute.
+    /// Whether the store may have the payment. From then on no error means that it will not execute.
     pub is_stored: bool,
+    /// The call then writes nothing more, because its record may lack what that write had.
+    pub has_failed_first_write: bool,
     /// The operations that this call has created.
     pub own_ids: HashSet<OperationId>,
     /// The first and the last row of a payroll, if they are in its current submission.
@@ -50,6 +52,8 @@ pub(crate) struct Progress {
     /// The transaction that merges the coins of a deposit which is not stored yet.
     pub merge_txid: Option<Txid>,
     pub paid_count: usize,
+    /// The identity of the transfer that has decided a link.
+    pub link_identity: Option<PaymentIdentity>,
     pub receipt: Option<Receipt>,
     /// Shows that the call which created a payment without a key has yet to report it.
     pub origin_lock: Option<Box<dyn Any + Send + Sync>>,
@@ -130,9 +134,15 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             let lock = self.acquire_lock(&format_origin_lock(&record.id)).await?;
             self.progress.lock().origin_lock = Some(Box::new(lock));
         }
-        self.engine.store.save_record(record).await?;
         if is_new {
+            // A write may take effect even if it fails, or if this future is dropped.
             self.progress.lock().is_stored = true;
+            (self.on_event)(Event::Storing { id: record.id.clone() });
+        }
+        let result = self.engine.store.save_record(record).await;
+        self.progress.lock().has_failed_first_write |= is_new && result.is_err();
+        result?;
+        if is_new {
             (self.on_event)(Event::Stored { id: record.id.clone() });
         }
         Ok(())
@@ -247,7 +257,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             };
         }
         // The ledgers have the outcome, so a later call finds it again.
-        if let Err(error) = self.engine.store.save_record(&record).await {
+        let is_writable = !self.progress.lock().has_failed_first_write;
+        if is_writable && let Err(error) = self.engine.store.save_record(&record).await {
             tracing::warn!(%error, "the outcome of {record} is not stored");
         }
         Ok(self.build_report(record, result.err()))

@@ -198,6 +198,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
     /// Gives each of `links`, oldest first, an open row with its terms, wherever that is in the file.
     fn apply_links(&self, record: &mut Record, chain: &mut Chain, links: Vec<ExecutedAction>) {
+        if let Some(terms) = links.first().and_then(|it| read_terms(&it.signed.action)) {
+            record.accept_terms(&terms);
+        }
         let mut open_indexes = HashMap::<_, Vec<_>>::new();
         for (index, row) in record.rows.iter().enumerate().rev().filter(|it| it.1.state.is_open()) {
             open_indexes.entry(row.terms.clone()).or_default().push(index);

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tovana_client::api::{ErrorCode, StatementEntry};
+use futures::future::join_all;
+use tovana_client::api::{ErrorCode, PaymentRecord, StatementEntry};
 use tovana_client::{
     AccountRead, Client, ClientError, IdempotencyKey, Posting, SentAction, StatementFilter, Wallet,
 };
@@ -16,6 +17,7 @@ use tovana_protocol::{
     Withdrawal, encode,
 };
 
+use crate::call::CONCURRENT_READ_COUNT;
 use crate::{
     AccountView, ExecutedAction, KeyRead, Payout, RecordedWithdrawal, Submitted, Transport,
     UnpaidWithdrawal,
@@ -223,6 +225,14 @@ impl Transport for ClientTransport {
         Ok(KeyRead { record, is_proved })
     }
 
+    async fn read_key_after_import(
+        &self,
+        key: IdempotencyKey,
+        height: BaseHeight,
+    ) -> Result<Option<PaymentRecord>, ClientError> {
+        self.get_client().read_key_record_after_import(self.address, key, height).await
+    }
+
     async fn is_key_reported_unused(&self, key: IdempotencyKey) -> bool {
         self.get_client().is_key_reported_unused(self.address, key).await
     }
@@ -293,6 +303,16 @@ impl Transport for ClientTransport {
         Ok(if actions.is_empty() { vec![self.read_nonce(nonce).await?] } else { actions })
     }
 
+    async fn count_unlogged_nonces(&self, nonce: u64) -> Result<usize, ClientError> {
+        let client = self.get_client();
+        let is_unlogged = |nonce| client.is_nonce_unlogged(self.address, nonce);
+        if client.read_account(self.address).await?.is_proved || !is_unlogged(nonce).await {
+            return Ok(0);
+        }
+        let answers = join_all((0..nonce).rev().take(CONCURRENT_READ_COUNT).map(is_unlogged)).await;
+        Ok(1 + answers.into_iter().take_while(|&it| it).count())
+    }
+
     async fn submit_actions(&self, actions: &[SignedAction]) -> Submitted {
         let operations = actions.iter().map(|signed| encode(&Operation::from(signed.clone())));
         let mut submission =
@@ -355,6 +375,26 @@ impl Transport for ClientTransport {
 
     async fn find_connector_nonce(&self, connector: OutPoint) -> Result<Option<u64>, ClientError> {
         self.get_client().find_connector_use(self.address, connector).await
+    }
+
+    async fn list_executed_exits(&self) -> Result<Vec<SignedAction>, ClientError> {
+        let (mut txids, mut exits) = (Vec::new(), Vec::new());
+        self.find_entry(|entry| {
+            txids.extend(entry.cause.txid);
+            false
+        })
+        .await?;
+        txids.dedup();
+        for txid in txids {
+            for signed in self.get_client().read_posted_actions(self.address, txid).await? {
+                if let Some(withdrawal) = signed.action.get_withdrawal()
+                    && self.find_connector_nonce(withdrawal.connector.outpoint).await?.is_some()
+                {
+                    exits.push(signed);
+                }
+            }
+        }
+        Ok(exits)
     }
 
     async fn list_unpaid_withdrawals(&self) -> Result<Vec<UnpaidWithdrawal>, ClientError> {

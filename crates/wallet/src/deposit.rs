@@ -1,15 +1,18 @@
 //! Deposits. One without a key is stored only with its certificates, because two copies of its
 //! record could otherwise each make one.
 
+use bitcoin::{OutPoint, Transaction};
 use tovana_client::api::ErrorCode;
-use tovana_client::{Coin, IdempotencyKey, PendingDeposit, StatementFilter};
+use tovana_client::{ClientError, Coin, PendingDeposit, StatementFilter, Wallet};
 use tovana_keys::ToProtocol as _;
-use tovana_protocol::DepositPurpose;
 use tovana_protocol::base::Txid;
+use tovana_protocol::{Amount, DepositPurpose};
 
 use crate::base_payment::build_paid;
 use crate::call::{COIN_LOCK, Call};
-use crate::{Error, Event, Method, Quote, Record, Request, Signer, State, Store, Transport};
+use crate::{
+    Error, Event, Failure, Method, Quote, Record, Request, Signer, State, Store, Transport,
+};
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     pub(crate) async fn check_deposit(
@@ -20,11 +23,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let (wallet, amount) = (self.get_coin_wallet()?, record.rows[0].terms.amount);
         let (client, key) = (wallet.get_client(), record.get_base_key());
         wallet.check_deposit_amount(amount)?;
-        let coins = match key {
-            Some(key) => self.list_funded_coins(record, key).await?,
-            None => Some(Vec::new()),
+        let needs_funding = match key {
+            Some(key) => self.check_base_key(record, key).await?,
+            None => Some(true),
         };
-        let Some(coins) = coins else { return Ok(Quote::default()) };
+        let Some(needs_funding) = needs_funding else {
+            return self.set_fallback_fee(record, request.fee).await.map(|()| Quote::default());
+        };
         let fee = client.select_fee(request.fee, client.quote_base_fee(), amount).await?;
         let max_fee = request.max_fee.unwrap_or(PendingDeposit::compute_max_fee(amount, fee));
         if max_fee < fee {
@@ -34,13 +39,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
         let required = amount.saturating_add(fee);
         let has_merge = match key {
-            _ if !coins.is_empty() => false,
-            Some(key) => self.sign_funding(record, key, required, fee).await.map(|_| true)?,
-            None => wallet
-                .select_funding(required, fee, &self.list_reserved_coins().await?)
-                .await?
-                .1
-                .is_some(),
+            _ if !needs_funding => false,
+            Some(key) => self.sign_funding(key, required, fee).await.map(|_| true)?,
+            None => self.select_free_coins(required, fee).await?.1.is_some(),
         };
         record.method = Method::Deposit { key, fee, max_fee, certified: None };
         let quote = Quote::new(record, fee).add_merge_fee(has_merge.then_some(fee));
@@ -48,28 +49,35 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     pub(crate) async fn pay_deposit(&self, record: &mut Record) -> Result<(), Error> {
-        self.check_signed_transaction(record).await?;
-        let Method::Deposit { key, max_fee, certified, .. } = record.method.clone() else {
-            return Ok(());
+        while !record.is_finished() {
+            let coin = match record.get_base_key() {
+                Some(key) => self.obtain_key_coin(record, key).await?,
+                None => None,
+            };
+            if !record.is_finished() {
+                self.send_deposit(record, coin).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `key_coin` is the only input of a deposit with a key. If that deposit loses it, `record` stays open.
+    async fn send_deposit(&self, record: &mut Record, key_coin: Option<Coin>) -> Result<(), Error> {
+        let Method::Deposit { key, fee, max_fee, certified } = record.method.clone() else {
+            unreachable!("the caller has matched the method");
         };
         let mut lock = None;
-        let mut deposit = match (certified, key) {
-            (Some(deposit), _) => PendingDeposit { is_new: false, ..*deposit },
-            (None, Some(key)) if record.is_cancelling => {
-                return self.end_base_key(record, key).await;
-            }
-            (None, _) => {
-                lock = Some(self.acquire_lock(COIN_LOCK).await?);
-                let deposit = match key {
-                    Some(key) => match self.certify_funded_coins(record, key).await? {
-                        Some(deposit) => deposit,
-                        None => {
-                            drop(lock);
-                            return self.follow_base_key(record, key).await;
-                        }
-                    },
-                    None => self.certify_free_coins(record).await?,
+        let mut deposit = match certified {
+            Some(deposit) => PendingDeposit { is_new: false, ..*deposit },
+            None => {
+                let deposit = match key_coin {
+                    Some(coin) => self.certify_key_coin(record, coin, fee).await?,
+                    None => {
+                        lock = Some(self.acquire_lock(COIN_LOCK).await?);
+                        Some(self.certify_free_coins(record).await?)
+                    }
                 };
+                let Some(deposit) = deposit else { return Ok(()) };
                 let (fee, certified) = (deposit.get_fee(), Some(Box::new(deposit.clone())));
                 record.method = Method::Deposit { key, fee, max_fee, certified };
                 self.save_record(record).await?;
@@ -78,6 +86,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             }
         };
         deposit.max_fee = Some(max_fee);
+        if let Some(Coin { outpoint, .. }) = key_coin {
+            // What has raised the fee of the funding counts toward the limit.
+            let wallet = self.get_coin_wallet()?;
+            let funding = wallet.get_client().read_transaction(outpoint.txid.to_protocol()).await?;
+            let increase = wallet.read_transaction_fee(&funding).await?.saturating_sub(fee);
+            deposit.max_fee = Some(max_fee.saturating_sub(increase));
+        }
         let report_progress = |progress| {
             // The next payment needs this one's change, which exists from the first broadcast on.
             lock.take();
@@ -92,22 +107,48 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 record.rows[0].state = record.get_txid().map_or(State::Open, build_paid);
                 Ok(())
             }
+            Err(error) if error.get_code() == Some(ErrorCode::InvalidDeposit) && key.is_none() => {
+                let (code, message) = (ErrorCode::InvalidDeposit, error.to_string());
+                record.fail_due_rows(&Failure::Rejected { code, message });
+                Ok(())
+            }
+            // Another transaction may still pay under the key.
             Err(error) if error.get_code() == Some(ErrorCode::InvalidDeposit) => {
-                self.end_transaction(record, ErrorCode::InvalidDeposit, error).await
+                record.forget_transaction();
+                matches!(error, ClientError::DepositConflict(_)).then_some(()).ok_or(error.into())
             }
             Err(error) => Err(error.into()),
         }
     }
 
+    /// Returns the wallet whose coins hold `required`, the merge that it needs first, and the coins
+    /// that the deposit must not spend.
+    async fn select_free_coins(
+        &self,
+        required: Amount,
+        merge_fee: Amount,
+    ) -> Result<(Wallet, Option<Transaction>, Vec<OutPoint>), Error> {
+        let (wallet, avoided) = (self.get_coin_wallet()?, self.list_avoided_coins().await?);
+        let (funder, merge) = match wallet.select_funding(required, merge_fee, &avoided).await {
+            Err(ClientError::InsufficientCoins { .. }) => {
+                let merge = wallet
+                    .sign_merge(required, merge_fee, &self.list_reserved_coins().await?)
+                    .await?;
+                (wallet.clone(), Some(merge))
+            }
+            result => result?,
+        };
+        Ok((funder, merge, avoided))
+    }
+
     async fn certify_free_coins(&self, record: &Record) -> Result<PendingDeposit, Error> {
         let (amount, fee) =
             (record.rows[0].terms.amount, record.get_base_fee().unwrap_or_default());
-        let (wallet, reserved) = (self.get_coin_wallet()?, self.list_reserved_coins().await?);
-        let (funder, merge) =
-            wallet.select_funding(amount.saturating_add(fee), fee, &reserved).await?;
+        let (funder, merge, reserved) =
+            self.select_free_coins(amount.saturating_add(fee), fee).await?;
         if let Some(merge) = merge {
             self.progress.lock().merge_txid = Some(merge.compute_txid().to_protocol());
-            wallet.get_client().broadcast_transaction(&merge).await?;
+            funder.get_client().broadcast_transaction(&merge).await?;
         }
         (self.on_event)(Event::Certifying);
         let (mut coins, start) =
@@ -128,31 +169,23 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
     }
 
-    /// Returns `None` if `key` has a deposit or a cancellation already.
-    async fn certify_funded_coins(
+    /// Returns `None` if another transaction has spent `coin`.
+    async fn certify_key_coin(
         &self,
-        record: &mut Record,
-        key: IdempotencyKey,
+        record: &Record,
+        coin: Coin,
+        fee: Amount,
     ) -> Result<Option<PendingDeposit>, Error> {
         let funder = self.get_coin_wallet()?.clone().with_descriptor_key();
-        let (amount, start) = (record.rows[0].terms.amount, self.transport.get_time());
-        while let Some((coins, fee)) = self.obtain_funded_coins(record, key).await? {
-            (self.on_event)(Event::Certifying);
-            let error =
-                match funder.certify_inputs(amount, fee, DepositPurpose::Balance, &coins).await {
-                    Ok(deposit) => return Ok(Some(deposit)),
-                    Err(error) => error,
-                };
-            // Another device may have spent the coins, or the base ledger dropped them.
-            match self.list_funded_coins(record, key).await? {
-                Some(current) if has_all_coins(&current, &coins) => {
-                    return Err(error.into());
-                }
-                Some(_) => self.wait_for_retry(start, &error.to_string()).await?,
-                None => break,
-            }
+        let amount = record.rows[0].terms.amount;
+        // The coin holds the fee of its own time.
+        let fee = fee.min(coin.amount.to_protocol().saturating_sub(amount));
+        (self.on_event)(Event::Certifying);
+        match funder.certify_inputs(amount, fee, DepositPurpose::Balance, &[coin]).await {
+            Ok(deposit) => Ok(Some(deposit)),
+            Err(_) if funder.get_client().get_spend(coin.outpoint).await?.is_some() => Ok(None),
+            Err(error) => Err(error.into()),
         }
-        Ok(None)
     }
 
     async fn is_credited(&self, txid: Txid) -> Result<bool, Error> {

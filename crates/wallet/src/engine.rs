@@ -13,8 +13,8 @@ use crate::identifier::{is_local_id, parse_transfer_id};
 use crate::pipeline::Pipeline;
 use crate::plan::Origin;
 use crate::{
-    BasePayer, Error, Kind, Method, OnEvent, Plan, Record, Report, Request, ResumeOptions, Signer,
-    State, Store, Transport,
+    BasePayer, Error, Kind, Method, OnEvent, Outcome, Plan, Record, Report, Request, ResumeOptions,
+    Signer, State, Store, Transport,
 };
 
 /// No command fails, or takes much longer, for lack of a spare connector.
@@ -94,7 +94,11 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         let mut is_refreshed = true;
         if let Some(stored) = self.store.load_record(&record.id).await? {
             call.progress.lock().is_stored = true;
-            let stored = stored.match_rows(&record)?;
+            let stored = match origin {
+                // The plan has compared the rows, and may then have taken another device's amount.
+                Origin::Store(_) if record.is_whole_balance => stored,
+                _ => stored.match_rows(&record)?,
+            };
             if !matches!(&origin, Origin::Store(planned) if **planned == stored) {
                 (record, is_refreshed) = (stored.apply_request(&record), false);
             }
@@ -150,6 +154,25 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     /// outcome: a row may execute first. It need not be stored here, nor have begun anywhere.
     pub async fn cancel(&self, id: &str, on_event: OnEvent<'_>) -> Result<Report, Error> {
         let call = self.start_call(false, on_event)?;
+        let (mut earlier_rows, mut earlier_error) = (Vec::new(), None);
+        for record in call.list_earlier_records(id).await? {
+            let Report { record, outcome, .. } =
+                Box::pin(self.cancel_one(&record.id, on_event)).await?;
+            earlier_rows.extend(record.rows);
+            if let Outcome::Open(error) = outcome {
+                earlier_error = Some(error);
+            }
+        }
+        let mut report = Box::pin(self.cancel_one(id, on_event)).await?;
+        if !earlier_rows.is_empty() && report.record.is_finished() {
+            report.record.add_earlier_rows(earlier_rows);
+            report = call.build_report(report.record, earlier_error);
+        }
+        Ok(report)
+    }
+
+    async fn cancel_one(&self, id: &str, on_event: OnEvent<'_>) -> Result<Report, Error> {
+        let call = self.start_call(false, on_event)?;
         let Some(mut record) = self.store.load_record(id).await? else {
             let mut record = call.build_unlisted(id)?;
             record.is_cancelling = true;
@@ -157,7 +180,8 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
             return Ok(call.build_report(record, result.err()));
         };
         call.progress.lock().is_stored = true;
-        record.is_cancelling |= !record.is_finished();
+        // A withdrawal whose rows are all debited can only be finished.
+        record.is_cancelling = record.is_cancelling || record.list_states().any(State::is_due);
         call.save_record(&record).await?;
         let result = call.cancel_record(&mut record).await;
         call.finish_call(record, result).await
@@ -169,7 +193,14 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         let call = self.start_call(false, &|_| {})?;
         let record = match self.store.load_record(id).await? {
             Some(mut record) => call.refresh_record(&mut record).await.map(|()| record)?,
-            None => call.read_unlisted(id).await?,
+            None => {
+                let mut record = call.read_unlisted(id).await?;
+                for mut earlier in call.list_earlier_records(id).await? {
+                    call.refresh_record(&mut earlier).await?;
+                    record.add_earlier_rows(earlier.rows);
+                }
+                record
+            }
         };
         Ok(call.build_report(record, None))
     }
@@ -309,14 +340,15 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     async fn cancel_unlisted(&self, record: &mut Record) -> Result<(), Error> {
-        let found = self.read_unlisted(&record.id).await?;
+        let (found, mut earlier_rows) = (self.read_unlisted(&record.id).await?, Vec::new());
         match found.method {
-            _ if let Some(key) = found.get_base_key() => {
+            _ if let Some(key) = found.get_base_key().filter(|_| !found.is_finished()) => {
                 return Box::pin(self.find_unlisted_spend(record, key)).await;
             }
             // A hash chain of transfers does not show whether it has all of its rows.
             Method::Chained { .. } if found.rows.is_empty() => {
-                self.check_key_spelling(&record.id).await?
+                self.check_key_spelling(&record.id).await?;
+                earlier_rows = Box::pin(self.list_earlier_paid_rows(&record.id)).await?;
             }
             Method::Chained { .. } => {}
             _ if found.unlisted_state == Some(State::Open) => {}
@@ -326,7 +358,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             }
         }
         self.cancel_record(record).await?;
-        self.list_recorded_rows(record).await
+        if earlier_rows.is_empty() {
+            return self.list_recorded_rows(record).await;
+        }
+        // They took no lock, so only their file shows whether other rows may still execute.
+        record.add_earlier_rows(earlier_rows);
+        record.unlisted_state = Some(State::Open);
+        self.refresh_record(record).await
     }
 
     /// Finds the withdrawals, the deposit or the base payment under the key of a refreshed, unlisted `record`.

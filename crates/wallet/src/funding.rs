@@ -1,344 +1,374 @@
-//! The idempotency key of a deposit or a base payment.
+//! Decides whether the idempotency key of a deposit or a base payment may pay.
 //!
-//! Its sender may have no side balance, so the base ledger records the key. A *funding* transaction
-//! makes one coin for the payment, and has an empty *marker* output under a base key that the
-//! idempotency key selects. A device broadcasts its funding, then lists the markers, and spends the
-//! coins of all of them. So the payments of two devices conflict.
+//! Its sender may have no side balance, so the base ledger records the key: see [`crate::key_use`].
+//! Each payment and each cancellation under a key spends the key's coin, and is signed only once
+//! that coin is final. So they all conflict, whoever broadcasts them and whenever. A funding pays
+//! only the wallet, so any number of them may confirm.
 //!
-//! A cancellation spends those coins into a single output, which ends the key on every device. A
-//! key without a funding is cancelled on the side ledger, which a device reads after its funding.
-//! Nothing else ends a key: a payment that loses its coins stays open, and is funded again.
+//! A cancellation spends the coin into a single output. A key without a funding is cancelled by a
+//! marker on the side ledger, which counts if it precedes that ledger's import of the funding.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Sequence, Transaction};
-use tovana_client::api::ErrorCode;
-use tovana_client::{Client, ClientError, Coin, IdempotencyKey};
-use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
-use tovana_protocol::Amount;
-use tovana_protocol::base::{OutputKey, Tag, TxOut, Txid};
+use tovana_client::{ClientError, Coin, DepositProgress, IdempotencyKey};
+use tovana_keys::{ToBitcoin as _, ToProtocol as _};
+use tovana_protocol::base::{TxOut, Txid};
+use tovana_protocol::{Amount, BaseHeight};
 
 use crate::call::{COIN_LOCK, Call};
-use crate::{Error, Failure, Method, Payee, Record, Row, Signer, State, Store, Terms, Transport};
+use crate::key_use::KeyUse;
+use crate::{Error, Event, Method, Payee, Record, Row, Signer, State, Store, Terms, Transport};
 
-const FUNDING_MARKER: &str = "deposit marker";
-/// The second output of a base payment under a key, which tells it from other spends of its coins.
-const PAYMENT_MARKER: &str = "base payment marker";
-/// A payment on the side ledger waits for the base ledger for the timeout divided by this.
-const MARKER_TIMEOUT_DIVISOR: u32 = 15;
+/// The number of blocks that a funding may miss before its fee follows the market.
+const FUNDING_ATTEMPT_BLOCKS: u32 = 2;
 
-/// What the base ledger shows under a key.
-pub(crate) enum KeyUse {
-    /// The unspent coins of its fundings, which may be none.
-    Funded(Vec<Coin>),
-    Spent {
-        txid: Txid,
-        terms: Terms,
-    },
-    Cancelled {
-        txid: Txid,
-    },
+/// What one call remembers while it follows a key.
+#[derive(Default)]
+struct KeyTracker {
+    /// Since when the base ledger has shown no funding.
+    unfunded_time: Option<Duration>,
+    /// The tip at which the call first saw a funding.
+    first_tip: Option<BaseHeight>,
+    /// The tip and the transaction that the call has last tried to replace.
+    last_bid: Option<(BaseHeight, Option<Txid>)>,
+    last_progress: Option<(Txid, u32)>,
 }
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
-    /// Returns the coins that wait for the payment, or `None` if its key has ended.
-    pub(crate) async fn list_funded_coins(
+    /// Checks a request under `key`. Returns whether it needs a funding, or `None` if it has nothing
+    /// to sign.
+    pub(crate) async fn check_base_key(
         &self,
         record: &mut Record,
         key: IdempotencyKey,
-    ) -> Result<Option<Vec<Coin>>, Error> {
-        // A cancellation reads in this order too.
-        let side_record = match self.has_identities() {
-            true => self.transport.read_key(key).await?.record,
-            false => None,
-        };
-        let KeyUse::Funded(coins) = self.read_base_key(key, Some(record)).await? else {
-            return Ok(None);
-        };
-        let Some(side_record) = side_record else { return Ok(Some(coins)) };
-        if coins.is_empty()
-            && record.get_txid().is_none()
-            && self.ends_with_marker(key, side_record).await?
-        {
-            record.fail_due_rows(&Failure::Cancelled);
-            return Ok(None);
+    ) -> Result<Option<bool>, Error> {
+        let key_use = self.read_base_key(key).await?;
+        if let Some(spend) = key_use.as_ref().and_then(|it| it.spend.as_ref()) {
+            let is_same = spend.terms.as_ref().is_none_or(|terms| record.accept_terms(terms));
+            return is_same.then_some(None).ok_or(Error::KeyReused { id: record.id.clone() });
         }
-        Err(Error::KeyReused { id: record.id.clone() })
+        match self.read_side_record(key).await? {
+            Some(it) => self.apply_side_record(record, key, it).await.map(|()| None),
+            None => Ok(Some(key_use.is_none())),
+        }
     }
 
-    /// Stores `record`, and makes sure that the base ledger has a funding for it. Returns the coins
-    /// that it must spend and the fee that they leave, or `None` if its key has ended.
-    pub(crate) async fn obtain_funded_coins(
+    /// Funds `key`, and waits until its coin is final. Returns that coin if `record` may spend it, and
+    /// `None` once `record` is finished. Nothing under a key is signed or broadcast without this.
+    pub(crate) async fn obtain_key_coin(
         &self,
         record: &mut Record,
         key: IdempotencyKey,
-    ) -> Result<Option<(Vec<Coin>, Amount)>, Error> {
-        let (amount, fee) =
-            (record.rows[0].terms.amount, record.get_base_fee().unwrap_or_default());
-        let start = self.transport.get_time();
-        while let Some(coins) = self.list_funded_coins(record, key).await? {
-            if coins.is_empty() {
-                let funding =
-                    self.sign_funding(record, key, amount.saturating_add(fee), fee).await?;
-                self.save_record(record).await?;
-                self.broadcast_funding(&funding, start).await?;
-                continue;
+    ) -> Result<Option<Coin>, Error> {
+        let (start, mut tracker) = (self.transport.get_time(), KeyTracker::default());
+        self.save_listed_record(record).await?;
+        while !record.is_finished() {
+            match Box::pin(self.advance_key(record, key, &mut tracker)).await {
+                Ok(Some(coin)) => {
+                    if !record.list_signed_inputs().contains(&coin.outpoint) {
+                        record.forget_transaction();
+                    }
+                    return Ok(Some(coin));
+                }
+                Ok(None) if record.is_finished() => break,
+                Ok(None) => {}
+                // An unreachable base ledger only delays the wait.
+                Err(Error::Client(error @ ClientError::Base(_))) if error.is_transient() => {
+                    tracing::debug!(%error, "cannot read the key of {record}");
+                }
+                Err(error) => return Err(error),
             }
-            let amounts = coins.iter().map(|coin| coin.amount.to_protocol());
-            let spare = amounts.fold(Amount::ZERO, Amount::saturating_add).checked_sub(amount);
-            // An earlier funding holds the fee of its own time.
-            let fee = spare.ok_or(Error::KeyReused { id: record.id.clone() })?.min(fee);
-            return self.save_record(record).await.map(|()| Some((coins, fee)));
+            self.wait_for_poll(start).await;
         }
         Ok(None)
     }
 
-    /// The coin holds at least `value`. That of a base payment holds the change too, from which a
-    /// replacement pays a higher fee.
+    async fn advance_key(
+        &self,
+        record: &mut Record,
+        key: IdempotencyKey,
+        tracker: &mut KeyTracker,
+    ) -> Result<Option<Coin>, Error> {
+        let Some(key_use) = self.read_base_key(key).await? else {
+            return self.fund_key(record, key, tracker).await.map(|()| None);
+        };
+        let (coin, funding_txid) = (key_use.coin, key_use.coin.outpoint.txid.to_protocol());
+        tracker.unfunded_time = None;
+        self.load_cancellation(record).await?;
+        if record.funding_coin.replace(coin.outpoint) != Some(coin.outpoint) {
+            self.save_listed_record(record).await?;
+        }
+        if let Some(spend) = &key_use.spend {
+            let is_same = spend.terms.as_ref().map(|terms| record.accept_terms(terms));
+            let is_spend_final =
+                key_use.count_confirmations(spend.height) >= self.get_parameters().confirmations;
+            if let Some(terms) =
+                spend.terms.clone().filter(|_| record.rows.is_empty() && is_spend_final)
+            {
+                add_unlisted_row(record, terms);
+            } else if record.is_cancelling && spend.height.is_none() {
+                self.broadcast_cancellation(record, &key_use, tracker).await?;
+            } else if is_same == Some(true)
+                && key_use.is_final
+                && (is_spend_final || !record.is_cancelling)
+                && record.list_signed_inputs().contains(&coin.outpoint)
+            {
+                return Ok(Some(coin));
+            }
+            self.report_confirmations(record, spend.txid, &key_use, spend.height, tracker);
+            self.refresh_record(record).await?;
+            return match is_same == Some(false) && !record.is_cancelling {
+                true => Err(Error::KeyReused { id: record.id.clone() }),
+                false => Ok(None),
+            };
+        }
+        let Some(height) = coin.height.filter(|_| key_use.is_final) else {
+            if coin.height.is_none() {
+                self.raise_funding_fee(record, &key_use, tracker).await?;
+            }
+            self.report_confirmations(record, funding_txid, &key_use, coin.height, tracker);
+            return Ok(None);
+        };
+        if record.is_cancelling {
+            return self.broadcast_cancellation(record, &key_use, tracker).await.map(|()| None);
+        }
+        if self.has_identities()
+            && let Some(side_record) = self.transport.read_key_after_import(key, height).await?
+        {
+            return self.apply_side_record(record, key, side_record).await.map(|()| None);
+        }
+        let (value, amount) = (coin.amount.to_protocol(), record.rows[0].terms.amount);
+        if value < amount && record.is_whole_balance {
+            let amount = value.saturating_sub(record.get_base_fee().unwrap_or_default());
+            record.rows[0].terms.amount = amount.max(Amount(1));
+        } else if value < amount {
+            return Err(Error::KeyReused { id: record.id.clone() });
+        }
+        Ok(Some(coin))
+    }
+
+    /// Broadcasts a funding, unless the side ledger has ended the key. A cancellation needs one too,
+    /// because the account may have no side balance.
+    async fn fund_key(
+        &self,
+        record: &mut Record,
+        key: IdempotencyKey,
+        tracker: &mut KeyTracker,
+    ) -> Result<(), Error> {
+        let (client, is_first) = (self.get_coin_client()?, tracker.unfunded_time.is_none());
+        let unfunded_time = *tracker.unfunded_time.get_or_insert(self.transport.get_time());
+        if !is_first {
+            self.wait_for_retry(unfunded_time, "the base ledger does not keep the funding").await?;
+        }
+        // An earlier release signed before its funding was final. If that funding confirms, the
+        // payment conflicts with every other.
+        if is_first && !record.list_ancestors().is_empty() {
+            return self.restore_ancestors(record).await;
+        }
+        self.load_cancellation(record).await?;
+        let side_result = match self.read_side_record(key).await {
+            Ok(Some(side_record)) => self.apply_side_record(record, key, side_record).await,
+            result => result.map(drop),
+        };
+        if record.is_finished() || side_result.is_err() && !record.is_cancelling {
+            return side_result;
+        }
+        let (value, fee) = match (record.is_cancelling, record.get_base_fee()) {
+            (false, Some(fee)) => (record.rows[0].terms.amount.saturating_add(fee), fee),
+            _ => client.quote_base_fee().await.map(|rate| (rate, rate))?,
+        };
+        let _lock = self.acquire_lock(COIN_LOCK).await?;
+        let funding = self.sign_funding(key, value, fee).await?;
+        self.broadcast_funding(record, &funding).await
+    }
+
+    /// Signs a funding whose coin holds `value`.
     pub(crate) async fn sign_funding(
         &self,
-        record: &Record,
         key: IdempotencyKey,
         value: Amount,
         fee: Amount,
     ) -> Result<Transaction, Error> {
-        let (wallet, reserved) = (self.get_coin_wallet()?, self.list_reserved_coins().await?);
-        let sign = |value| {
-            let owner = wallet.get_keys().get_descriptor_key().get_output_key();
-            let outputs =
-                [TxOut::to_key(owner, value).to_bitcoin(), self.build_marker(FUNDING_MARKER, key)];
-            wallet.sign_base_payment(outputs.into(), fee, &reserved)
-        };
-        let funding = sign(value).await?;
-        let Method::BasePayment { .. } = record.method else { return Ok(funding) };
-        Ok(sign(value.saturating_add(funding.output[2].value.to_protocol())).await?)
-    }
-
-    /// Fails if the base ledger has kept dropping fundings for the timeout since `start`.
-    async fn broadcast_funding(&self, funding: &Transaction, start: Duration) -> Result<(), Error> {
-        self.wait_for_retry(start, "the base ledger does not keep the funding").await?;
-        Ok(self.get_coin_client()?.broadcast_transaction(funding).await?)
-    }
-
-    pub(crate) fn build_payment_marker(&self, key: IdempotencyKey) -> bitcoin::TxOut {
-        self.build_marker(PAYMENT_MARKER, key)
-    }
-
-    /// Broadcasts the ancestors of the signed transaction of `record`, if the base ledger lacks it.
-    /// Other devices may have used its key meanwhile, so this then returns what that key shows.
-    pub(crate) async fn restore_funding(&self, record: &Record) -> Result<Option<KeyUse>, Error> {
-        // A member's base payment has no key, and no coin wallet.
-        let is_restored = !matches!(record.method, Method::BasePayment { key: None, .. });
-        let Some(txid) = record.get_txid().filter(|_| is_restored) else { return Ok(None) };
-        let client = self.get_coin_client()?;
-        let stored = client.get_base_client().get_transaction(txid.to_bitcoin()).await;
-        if stored.map_err(ClientError::from)?.is_some() {
-            return Ok(None);
-        }
-        for ancestor in record.list_ancestors().iter().rev() {
-            // A confirmed ancestor is refused too. The transaction's tracker reports a conflict.
-            client.broadcast_transaction(ancestor).await.ok();
-        }
-        match record.get_base_key() {
-            Some(key) => self.read_base_key(key, Some(record)).await.map(Some),
-            None => Ok(None),
+        let wallet = self.get_coin_wallet()?;
+        let owner = wallet.get_keys().get_descriptor_key().get_output_key();
+        let outputs = [TxOut::to_key(owner, value).to_bitcoin(), self.build_funding_marker(key)];
+        match wallet
+            .sign_base_payment(outputs.to_vec(), fee, &self.list_avoided_coins().await?)
+            .await
+        {
+            Err(ClientError::InsufficientCoins { .. }) => {
+                let reserved = self.list_reserved_coins().await?;
+                Ok(wallet.sign_base_payment(outputs.into(), fee, &reserved).await?)
+            }
+            result => Ok(result?),
         }
     }
 
-    /// Forgets the signed transaction of `record` unless it conflicts with every other under its key.
-    pub(crate) async fn check_signed_transaction(&self, record: &mut Record) -> Result<(), Error> {
-        let (Some(key_use), Some(key)) =
-            (self.restore_funding(record).await?, record.get_base_key())
-        else {
+    /// Lists the reserved coins, and each coin of another device's funding that a transaction would
+    /// select first. A deposit of only such coins would count as the payment under their key.
+    pub(crate) async fn list_avoided_coins(&self) -> Result<Vec<OutPoint>, Error> {
+        let wallet = self.get_coin_wallet()?.clone().with_descriptor_key();
+        let mut avoided = self.list_reserved_coins().await?;
+        let mut coins = wallet.list_free_coins(&avoided).await?;
+        coins.sort_by_key(|coin| (Reverse(coin.amount), coin.outpoint));
+        for Coin { outpoint, height, .. } in coins {
+            let is_funding = outpoint.vout == 0 && {
+                let parent = wallet.get_client().read_transaction(outpoint.txid.to_protocol());
+                matches!(&parent.await?.output[..], [_, marker, _] if marker.value.to_sat() == 0)
+            };
+            match (is_funding, height) {
+                (true, _) => avoided.push(outpoint),
+                (false, Some(_)) => break,
+                (false, None) => {}
+            }
+        }
+        Ok(avoided)
+    }
+
+    /// Reserves the coin of `funding` first.
+    async fn broadcast_funding(
+        &self,
+        record: &mut Record,
+        funding: &Transaction,
+    ) -> Result<(), Error> {
+        record.funding_coin = Some(OutPoint { txid: funding.compute_txid(), vout: 0 });
+        self.save_listed_record(record).await?;
+        self.broadcast_bid(funding).await
+    }
+
+    /// Replaces the unconfirmed funding of `key_use` if its fee is too low, and if no transaction has
+    /// spent its change.
+    async fn raise_funding_fee(
+        &self,
+        record: &mut Record,
+        &KeyUse { coin, tip, .. }: &KeyUse,
+        tracker: &mut KeyTracker,
+    ) -> Result<(), Error> {
+        let (wallet, txid) = (self.get_coin_wallet()?, coin.outpoint.txid.to_protocol());
+        let is_late =
+            tip >= tracker.first_tip.get_or_insert(tip).add_blocks(FUNDING_ATTEMPT_BLOCKS);
+        if tracker.last_bid.replace((tip, None)) == Some((tip, None)) {
             return Ok(());
-        };
-        let inputs = record.list_reserved_coins();
-        let is_exclusive = match key_use {
-            // It may be an earlier version of this transaction, with a lower fee.
-            KeyUse::Spent { txid, .. } | KeyUse::Cancelled { txid } => {
-                let spender = self.get_coin_client()?.read_transaction(txid).await?;
-                spender.input.iter().any(|input| inputs.contains(&input.previous_output))
+        }
+        let (client, mut value) = (wallet.get_client(), coin.amount.to_protocol());
+        let funding = client.read_transaction(txid).await?;
+        let fee = match record.method {
+            Method::BasePayment { fee, .. } if !record.is_cancelling => {
+                value = value.max(record.rows[0].terms.amount.saturating_add(fee));
+                fee
             }
-            KeyUse::Funded(coins) => {
-                let coins = match record.is_cancelling {
-                    true => Some(coins),
-                    false => self.list_funded_coins(record, key).await?,
-                };
-                coins.is_some_and(|coins| coins.iter().all(|coin| inputs.contains(&coin.outpoint)))
+            _ if !is_late => return Ok(()),
+            // Half of the increase is left for the deposit itself.
+            Method::Deposit { fee, max_fee, .. } if !record.is_cancelling => {
+                self.quote_package_fee(&funding).await?.min(Amount(fee.0.midpoint(max_fee.0)))
             }
+            _ => self.quote_package_fee(&funding).await?.min(value),
         };
-        if !is_exclusive {
-            record.forget_transaction();
+        if fee <= wallet.read_transaction_fee(&funding).await? || funding.output.len() != 3 {
+            return Ok(());
+        }
+        let _lock = self.acquire_lock(COIN_LOCK).await?;
+        let [first, change] = [0, 2].map(|vout| OutPoint { vout, ..coin.outpoint });
+        if client.get_spend(first).await?.or(client.get_spend(change).await?).is_some() {
+            return Ok(());
+        }
+        let inputs = Vec::from_iter(funding.input.iter().map(|input| input.previous_output));
+        let mut outputs = funding.output[..2].to_vec();
+        outputs[0].value = value.to_bitcoin();
+        let avoided = [self.list_avoided_coins().await?, vec![first, change]].concat();
+        let sequence = funding.input[0].sequence;
+        match wallet.sign_extended_spend(&inputs, sequence, outputs, fee, &avoided).await {
+            Ok(replacement) => self.broadcast_funding(record, &replacement).await,
+            Err(ClientError::InsufficientCoins { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the fee with which `transaction` also pays for its unconfirmed ancestors.
+    async fn quote_package_fee(&self, transaction: &Transaction) -> Result<Amount, Error> {
+        let wallet = self.get_coin_wallet()?;
+        let count = 1 + wallet.list_unsettled_ancestors(transaction).await?.len() as u64;
+        Ok(Amount(wallet.get_client().quote_base_fee().await?.0.saturating_mul(count)))
+    }
+
+    /// Spends the key's coin back to the wallet, once for each block and each rival.
+    async fn broadcast_cancellation(
+        &self,
+        record: &Record,
+        key_use: &KeyUse,
+        tracker: &mut KeyTracker,
+    ) -> Result<(), Error> {
+        let bid = Some((key_use.tip, key_use.spend.as_ref().map(|spend| spend.txid)));
+        if tracker.last_bid == bid {
+            return Ok(());
+        }
+        let (wallet, coin) = (self.get_coin_wallet()?, key_use.coin);
+        let mut rival_fee = record.get_base_fee().unwrap_or_default();
+        if let Some(spend) = key_use.spend.as_ref().filter(|spend| spend.terms.is_some()) {
+            let payment = wallet.get_client().read_transaction(spend.txid).await?;
+            rival_fee = wallet.read_transaction_fee(&payment).await?;
+        }
+        // A package's rate is the mean fee, rounded down, of a transaction and its unconfirmed ancestors.
+        let increase = Amount(1 + u64::from(coin.height.is_none()));
+        let fee =
+            wallet.get_client().quote_base_fee().await?.max(rival_fee.saturating_add(increase));
+        let fee = fee.min(coin.amount.to_protocol());
+        let inputs = [coin.outpoint];
+        self.broadcast_bid(
+            &wallet.sign_replacement(&inputs, Sequence::MAX, Vec::new(), fee).await?,
+        )
+        .await?;
+        tracker.last_bid = bid;
+        Ok(())
+    }
+
+    /// Ignores the refusal of a `transaction` that has lost to another. The next read shows which.
+    async fn broadcast_bid(&self, transaction: &Transaction) -> Result<(), Error> {
+        match self.get_coin_client()?.broadcast_transaction(transaction).await {
+            Err(error) if error.is_temporary_rejection() => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    fn report_confirmations(
+        &self,
+        record: &Record,
+        txid: Txid,
+        key_use: &KeyUse,
+        height: Option<BaseHeight>,
+        tracker: &mut KeyTracker,
+    ) {
+        let confirmation_count =
+            key_use.count_confirmations(height).min(self.get_parameters().confirmations);
+        let last = tracker.last_progress.replace((txid, confirmation_count));
+        if last.is_none_or(|(last_txid, _)| last_txid != txid)
+            && matches!(record.method, Method::Deposit { .. } if !record.is_cancelling)
+        {
+            (self.on_event)(Event::Deposit { progress: DepositProgress::Broadcast { txid } });
+        }
+        if last != tracker.last_progress {
+            (self.on_event)(Event::Confirmed { txid, confirmation_count });
+        }
+    }
+
+    /// `cancel` takes no lock, so it may have changed the stored record since this call loaded it.
+    async fn load_cancellation(&self, record: &mut Record) -> Result<(), Error> {
+        if !record.is_cancelling {
+            let stored = self.engine.store.load_record(&record.id).await?;
+            record.is_cancelling = stored.is_some_and(|it| it.is_cancelling);
         }
         Ok(())
     }
 
-    /// Ends the key of `record`, which has no signed transaction, unless a payment has spent its
-    /// coins. Without coins it first funds one, because the account may have no side balance.
-    async fn cancel_base_key(&self, record: &Record, key: IdempotencyKey) -> Result<(), Error> {
-        let start = self.transport.get_time();
-        while let KeyUse::Funded(coins) = self.read_base_key(key, None).await? {
-            let rate = self.get_coin_client()?.quote_base_fee().await?;
-            if coins.is_empty() {
-                let _lock = self.acquire_lock(COIN_LOCK).await?;
-                let funding = self.sign_funding(record, key, rate.max(Amount(1)), rate).await?;
-                self.broadcast_funding(&funding, start).await?;
-            } else {
-                let inputs: Vec<_> = coins.iter().map(|coin| coin.outpoint).collect();
-                self.spend_back(&inputs, Sequence::MAX, rate.min(coins[0].amount.to_protocol()))
-                    .await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Cancels `record`, which has no signed transaction, and waits for the outcome of its key.
-    pub(crate) async fn end_base_key(
-        &self,
-        record: &mut Record,
-        key: IdempotencyKey,
-    ) -> Result<(), Error> {
-        self.cancel_base_key(record, key).await?;
-        self.follow_base_key(record, key).await
-    }
-
-    /// The signed transaction of `record` can never confirm, because of `error`. That fails a
-    /// payment without a key. Another device could still pay one with a key, so that stays open.
-    pub(crate) async fn end_transaction(
-        &self,
-        record: &mut Record,
-        code: ErrorCode,
-        error: ClientError,
-    ) -> Result<(), Error> {
-        let Some(key) = record.get_base_key() else {
-            record.fail_due_rows(&Failure::Rejected { code, message: error.to_string() });
-            return Ok(());
-        };
-        record.forget_transaction();
-        match self.read_base_key(key, Some(record)).await? {
-            KeyUse::Funded(_) if record.is_cancelling => self.end_base_key(record, key).await,
-            KeyUse::Funded(_) => Err(error.into()),
-            _ => self.follow_base_key(record, key).await,
-        }
-    }
-
-    /// Fails if the key's payment has other terms than `expected`.
-    pub(crate) async fn read_base_key(
-        &self,
-        key: IdempotencyKey,
-        expected: Option<&Record>,
-    ) -> Result<KeyUse, Error> {
-        let script = self.get_coin_wallet()?.get_keys().get_descriptor_key().build_script();
-        let (client, mut coins) = (self.get_coin_client()?, Vec::new());
-        for marker in client.list_coins(self.derive_marker_key(FUNDING_MARKER, key)).await? {
-            let outpoint = OutPoint { vout: 0, ..marker.outpoint };
-            let funding = client.read_transaction(outpoint.txid.to_protocol()).await?;
-            // Anyone who has seen a marker can pay to its key.
-            if marker.outpoint.vout != 1 || funding.output[0].script_pubkey != script {
-                continue;
-            }
-            let Some(spend) = client.get_spend(outpoint).await? else {
-                coins.push(Coin {
-                    outpoint,
-                    amount: funding.output[0].value,
-                    height: marker.height,
-                });
-                continue;
-            };
-            let txid = spend.txid.to_protocol();
-            let spender = client.read_transaction(txid).await?;
-            // Every other transaction of the wallet has an output for its change too.
-            if spender.output.len() == 1 {
-                return Ok(KeyUse::Cancelled { txid });
-            }
-            // Another payment may have spent the coin of one that was never signed.
-            if let Some(terms) = self.read_base_terms(key, &spender) {
-                return match expected.filter(|it| it.rows[0].terms != terms) {
-                    Some(record) => Err(Error::KeyReused { id: record.id.clone() }),
-                    None => Ok(KeyUse::Spent { txid, terms }),
-                };
-            }
-        }
-        Ok(KeyUse::Funded(coins))
-    }
-
-    /// Returns `None` unless `spender` is a deposit, or a base payment under `key`.
-    fn read_base_terms(&self, key: IdempotencyKey, spender: &Transaction) -> Option<Terms> {
-        let transaction = spender.to_protocol();
-        if let Some(Tag::Deposit { vault_count, .. }) = Tag::from_transaction(&transaction) {
-            let amounts = transaction.outputs.iter().take(vault_count as usize).map(|it| it.amount);
-            let amount = amounts.fold(Amount::ZERO, Amount::saturating_add);
-            return Some(Terms::new(Payee::Account(self.get_address()), amount));
-        }
-        let payment = transaction.outputs.first()?;
-        (spender.output.get(1) == Some(&self.build_payment_marker(key)))
-            .then_some(Terms::new(Payee::Base(payment.get_key()?), payment.amount))
-    }
-
-    /// Whether a deposit or a base payment has taken `key`. A payment on the side ledger must not
-    /// need the base ledger, so this is false if that does not answer soon.
-    pub(crate) async fn is_base_key_used(&self, key: IdempotencyKey) -> bool {
-        let Ok(client) = self.get_coin_client() else { return false };
-        let read = async {
-            let client = client.clone().with_timeout(Duration::ZERO);
-            let markers = client.list_coins(self.derive_marker_key(FUNDING_MARKER, key)).await?;
-            let key_use = match markers.is_empty() {
-                true => return Ok::<_, Error>(false),
-                false => self.read_base_key(key, None).await?,
-            };
-            Ok(key_use.into_coins().is_none_or(|coins| !coins.is_empty()))
-        };
-        let timeout = self.transport.get_timeout() / MARKER_TIMEOUT_DIVISOR;
-        matches!(self.run_within(timeout, read).await, Some(Ok(true)))
-    }
-
-    /// Waits until the payment or the cancellation that has spent the coins of `key` is final. Only
-    /// the call that has signed it can raise its fee, or broadcast it again.
-    pub(crate) async fn follow_base_key(
-        &self,
-        record: &mut Record,
-        key: IdempotencyKey,
-    ) -> Result<(), Error> {
-        let start = self.transport.get_time();
-        while !record.is_finished() {
-            if let KeyUse::Funded(_) = self.read_base_key(key, Some(record)).await? {
-                return Err(Error::Unexecuted);
-            }
-            self.refresh_record(record).await?;
-            if !record.is_finished() {
-                self.wait_for_poll(start).await;
-            }
-        }
-        self.save_record(record).await
-    }
-
-    /// Ends `record` if its key has a final cancellation, or a payment with other terms. Otherwise
-    /// returns the transaction that may pay it.
-    pub(crate) async fn refresh_base_key(
-        &self,
-        record: &mut Record,
-    ) -> Result<Option<Txid>, Error> {
-        let Some(key) = record.get_base_key() else { return Ok(record.get_txid()) };
-        let (txid, failure) = match self.read_base_key(key, None).await? {
-            KeyUse::Funded(_) => return Ok(record.get_txid()),
-            KeyUse::Cancelled { txid } => (txid, Failure::Cancelled),
-            KeyUse::Spent { txid, terms } if record.rows.iter().all(|row| row.terms == terms) => {
-                return Ok(Some(txid));
-            }
-            KeyUse::Spent { txid, .. } => {
-                let error = Error::KeyReused { id: record.id.clone() };
-                let code = ErrorCode::IdempotencyKeyReused;
-                (txid, Failure::Rejected { code, message: error.to_string() })
-            }
-        };
-        if self.get_coin_client()?.is_transaction_final(txid).await? {
-            record.fail_due_rows(&failure);
-        }
-        Ok(None)
+    /// A device that does not hold the payment stores nothing.
+    async fn save_listed_record(&self, record: &Record) -> Result<(), Error> {
+        if record.rows.is_empty() { Ok(()) } else { self.save_record(record).await }
     }
 
     /// Makes `record`, which has no rows, that of the deposit or the base payment under `key`, if a
-    /// device has begun one. If `record` is being cancelled, it first spends the coins that wait.
+    /// device has begun one. If `record` is being cancelled, it first waits for the key's end.
     pub(crate) async fn find_unlisted_spend(
         &self,
         record: &mut Record,
@@ -349,44 +379,30 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
         // A marker on the side ledger decides nothing until the base ledger has been read.
         let side_state = record.unlisted_state.replace(State::Open);
-        let mut key_use = self.read_base_key(key, None).await?;
-        match &key_use {
-            KeyUse::Funded(coins) if coins.is_empty() => {
-                record.unlisted_state = side_state;
-                return Ok(());
-            }
-            KeyUse::Funded(_) if record.is_cancelling => {
-                self.cancel_base_key(record, key).await?;
-                key_use = self.read_base_key(key, None).await?;
-            }
-            _ => {}
+        let is_marked = side_state != Some(State::Open);
+        let key_use = self.read_base_key(key).await?;
+        let is_unconfirmed = |it: &KeyUse| it.spend.is_none() && it.coin.height.is_none();
+        if key_use.as_ref().is_none_or(|it| is_marked && is_unconfirmed(it)) {
+            record.unlisted_state = side_state;
+            return Ok(());
         }
-        let (key, fee) = (Some(key), Amount::ZERO);
-        record.method = Method::Deposit { key, fee, max_fee: fee, certified: None };
-        if let KeyUse::Spent { terms, .. } = key_use {
-            if let Payee::Base(_) = terms.payee {
-                record.method = Method::BasePayment { key, fee, funding: None };
-            }
-            (record.rows, record.unlisted_state) = (vec![Row::new(terms)], None);
+        let fee = Amount::ZERO;
+        record.method = Method::Deposit { key: Some(key), fee, max_fee: fee, certified: None };
+        if record.is_cancelling {
+            return self.obtain_key_coin(record, key).await.map(drop);
+        }
+        if let Some(terms) = key_use.and_then(|it| it.spend?.terms) {
+            add_unlisted_row(record, terms);
         }
         self.refresh_record(record).await
     }
-
-    pub(crate) fn get_coin_client(&self) -> Result<&Client, Error> {
-        Ok(self.get_coin_wallet()?.get_client())
-    }
-
-    fn build_marker(&self, purpose: &str, key: IdempotencyKey) -> bitcoin::TxOut {
-        TxOut::to_key(self.derive_marker_key(purpose, key), Amount::ZERO).to_bitcoin()
-    }
-
-    fn derive_marker_key(&self, purpose: &str, key: IdempotencyKey) -> OutputKey {
-        BaseKey::from_secret(&self.engine.signer.derive_secret(purpose, &key.0.0)).get_output_key()
-    }
 }
 
-impl KeyUse {
-    pub fn into_coins(self) -> Option<Vec<Coin>> {
-        if let Self::Funded(coins) = self { Some(coins) } else { None }
+/// Gives `record`, which has no rows, the `terms` of the payment that has spent its key's coin.
+fn add_unlisted_row(record: &mut Record, terms: Terms) {
+    if let Payee::Base(_) = terms.payee {
+        let key = record.get_base_key();
+        record.method = Method::BasePayment { key, fee: Amount::ZERO, funding: None };
     }
+    (record.rows, record.unlisted_state) = (vec![Row::new(terms)], None);
 }

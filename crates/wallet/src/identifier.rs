@@ -57,6 +57,6 @@ pub(crate) fn is_user_id(id: &str) -> bool {
     !is_generated_id(id) && request_id.is_none()
 }
 
-fn parse_salt(text: &str) -> Option<Salt> {
+pub(crate) fn parse_salt(text: &str) -> Option<Salt> {
     hex::FromHex::from_hex(text).ok().map(Salt)
 }

@@ -22,6 +22,7 @@ mod error;
 mod funding;
 mod identifier;
 pub mod json;
+mod key_use;
 pub mod legacy;
 mod link;
 mod payment_request;

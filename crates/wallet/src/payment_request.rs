@@ -15,7 +15,7 @@ use tovana_keys::parse_recipient;
 use tovana_protocol::{Action, Address, Amount, NetworkId, Operation, OperationId, Salt};
 
 use crate::identifier::REQUEST_PREFIX;
-use crate::{Error, Kind, Payee, Request, Terms};
+use crate::{Error, Kind, Payee, Request, Subject, Terms};
 
 const SCHEME: &str = "tovana";
 /// A request with the longest reference, all of it percent-encoded, has under 1,000 bytes.
@@ -117,6 +117,8 @@ impl PaymentRequest {
         let (recipient, amount) = signed.action.get_transfer()?;
         let is_match = payment.identity.get_chain_link()?.0 == key.0
             && recipient == self.recipient
+            && Subject::from_action(signed.sender, &signed.action)
+                .is_some_and(|it| !it.is_cancellation)
             && Some(amount) >= self.amount;
         let (sender, operation_id) = (signed.sender, operation.compute_id());
         is_match.then_some(RequestPayment { sender, amount, operation_id })
@@ -233,6 +235,18 @@ mod tests {
         let recipient = Keys::from_seed([1; 32]).get_address();
         PaymentRequest::generate(&NETWORK_ID, recipient, amount.map(Amount), reference.to_owned())
             .unwrap()
+    }
+
+    #[test]
+    fn cancellation_of_its_key_does_not_pay_a_request() {
+        let (keys, network_id) = (tovana_keys::Keys::from_seed([1; 32]), NetworkId([0; 32]));
+        let request =
+            PaymentRequest::generate(&network_id, keys.get_address(), None, String::new()).unwrap();
+        let key = IdempotencyKey::from_text(&request.format_key().unwrap()).unwrap();
+        let marker =
+            crate::chain::build_marker(keys.get_address(), key, tovana_protocol::Digest::ZERO);
+        let signed = tovana_protocol::SignedAction::sign(&network_id, &keys.identity, 0, marker);
+        assert!(request.match_operation(key, &signed.into()).is_none());
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::{join, join3};
 use serde::Serialize;
 use tovana_client::{ClientError, IdempotencyKey};
+use tovana_keys::ToProtocol as _;
 use tovana_protocol::{Amount, Salt};
 
 use crate::call::{Call, format_origin_lock};
@@ -112,6 +113,7 @@ impl Record {
             }
             _ => {}
         }
+        self.is_whole_balance |= requested.is_whole_balance;
         self
     }
 }
@@ -188,6 +190,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             (Kind::Withdrawal | Kind::Exit, _) => {
                 let is_new = request.key.is_none()
                     || !self.has_identities() && !matches!(origin, Origin::Store(_));
+                if !is_new
+                    && matches!(origin, Origin::Request)
+                    && (request.is_file || request.rows.len() > 1)
+                {
+                    Box::pin(self.adopt_earlier_keys(&mut record, &request.rows)).await?;
+                }
                 Box::pin(self.check_withdrawals(&mut record, request.fee, is_new)).await?
             }
             (Kind::Deposit | Kind::BasePayment, _) if record.get_txid().is_some() => {
@@ -289,7 +297,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             }
         };
         let (created_ms, is_reported) = (self.transport.get_unix_time_ms(), request.key.is_some());
-        Ok((Record { created_ms, is_reported, ..Record::new(id, method, rows) }, origin))
+        let record = Record { created_ms, is_reported, ..Record::new(id, method, rows) };
+        // Without a key, no other device makes the same payment.
+        Ok((Record { is_whole_balance: request.is_whole_balance && is_reported, ..record }, origin))
     }
 
     /// A recreated network has the same identifier, and so the same store.
@@ -344,11 +354,17 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
         if let (Kind::BasePayment, Payee::Base(destination)) = (request.kind, request.rows[0].payee)
         {
+            let key = request.key.as_deref().map(IdempotencyKey::from_text).transpose()?;
+            if let Some(key) = key
+                && let Some(key_use) = self.read_base_key(key).await?
+            {
+                let (client, value) = (self.get_coin_client()?, key_use.coin.amount.to_protocol());
+                let fee = client.select_fee(request.fee, client.quote_base_fee(), value).await?;
+                return Ok(value.saturating_sub(fee).max(Amount(1)));
+            }
             let (mut amount, fee) =
                 self.get_base_payer()?.quote_payment(destination, None, request.fee).await?;
-            if let Some(key) = request.key.as_deref().map(IdempotencyKey::from_text).transpose()?
-                && self.read_base_key(key, None).await?.into_coins().is_some_and(|it| it.is_empty())
-            {
+            if key.is_some() {
                 amount = amount.saturating_sub(fee).max(Amount(1));
             }
             request.fee = request.fee.or(Some(fee)).filter(|_| fee > Amount::ZERO);

@@ -30,6 +30,12 @@ pub struct Record {
     pub is_cancelling: bool,
     /// Whether the user has seen the outcome, or has chosen the identifier and so can ask again.
     pub is_reported: bool,
+    /// Whether the user has asked for the whole balance, so that the rows' amounts are an estimate.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_whole_balance: bool,
+    /// The coin that waits for a deposit or a base payment with a key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub funding_coin: Option<OutPoint>,
 }
 
 /// How the ledgers identify a payment.
@@ -201,6 +207,8 @@ impl Record {
             unlisted_state: None,
             is_cancelling: false,
             is_reported,
+            is_whole_balance: false,
+            funding_coin: None,
         }
     }
 
@@ -275,8 +283,14 @@ impl Record {
 
     /// Lists the base coins that no other transaction may spend while this payment is open.
     pub fn list_reserved_coins(&self) -> Vec<OutPoint> {
+        match self.is_finished() {
+            true => Vec::new(),
+            false => self.list_signed_inputs().into_iter().chain(self.funding_coin).collect(),
+        }
+    }
+
+    pub(crate) fn list_signed_inputs(&self) -> Vec<OutPoint> {
         match &self.method {
-            _ if self.is_finished() => Vec::new(),
             Method::Deposit { certified: Some(deposit), .. } => {
                 deposit.terms.inputs.iter().map(|input| input.to_bitcoin()).collect()
             }
@@ -298,6 +312,21 @@ impl Record {
 
     pub(crate) fn list_states(&self) -> impl Iterator<Item = &State> {
         self.rows.iter().map(|row| &row.state).chain(&self.unlisted_state)
+    }
+
+    /// Whether a payment with `terms` under the key of this record is its only row. A row for the
+    /// whole balance takes their amount, because each device computes its own.
+    pub(crate) fn accept_terms(&mut self, terms: &Terms) -> bool {
+        if let [row] = self.rows.as_mut_slice()
+            && self.is_whole_balance
+            && row.state.is_open()
+            && row.terms.amount != terms.amount
+            && (row.terms.payee, &row.terms.reference) == (terms.payee, &terms.reference)
+        {
+            row.terms.amount = terms.amount;
+            self.forget_transaction();
+        }
+        self.rows.iter().all(|row| row.terms == *terms)
     }
 
     /// Ends each row that has not executed.

@@ -14,6 +14,10 @@ pub type OnEvent<'a> = &'a (dyn Fn(Event) + Sync);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case", tag = "event")]
 pub enum Event {
+    /// The payment is open under `id` from here on, even if the call is dropped before it is stored.
+    Storing {
+        id: String,
+    },
     /// The payment is durable under `id`, and nothing that moves money has been sent for it yet.
     Stored {
         id: String,
@@ -43,7 +47,7 @@ pub enum Event {
     Deposit {
         progress: DepositProgress,
     },
-    /// The confirmations of a base payment or of a cancellation.
+    /// The confirmations of a base payment, of a cancellation, or of the funding of a key.
     Confirmed {
         txid: Txid,
         confirmation_count: u32,

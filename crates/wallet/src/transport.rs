@@ -115,6 +115,13 @@ pub trait Transport: Clone {
 
     async fn read_key(&self, key: IdempotencyKey) -> Result<KeyRead, ClientError>;
 
+    /// Reads `key` from a state that is newer than the finality of the base block `height`.
+    async fn read_key_after_import(
+        &self,
+        key: IdempotencyKey,
+        height: BaseHeight,
+    ) -> Result<Option<PaymentRecord>, ClientError>;
+
     /// A cheaper read, whose answer may be false.
     async fn is_key_reported_unused(&self, key: IdempotencyKey) -> bool {
         self.read_key(key).await.is_ok_and(|read| read.record.is_none())
@@ -126,6 +133,10 @@ pub trait Transport: Clone {
 
     /// Like [`Self::read_nonce`], for `nonce` and then for any number of its predecessors.
     async fn list_actions(&self, nonce: u64) -> Result<Vec<Option<ExecutedAction>>, ClientError>;
+
+    /// While the operators are gone, counts any number of nonces from `nonce` down that the watchers'
+    /// logs lack, such as those of exits. No node then answers [`Self::read_nonce`] for them.
+    async fn count_unlogged_nonces(&self, nonce: u64) -> Result<usize, ClientError>;
 
     /// Submits `actions`, which have consecutive nonces, until the first refusal.
     async fn submit_actions(&self, actions: &[SignedAction]) -> Submitted;
@@ -140,6 +151,10 @@ pub trait Transport: Clone {
 
     /// Returns the nonce of the withdrawal in which the account has named `connector`.
     async fn find_connector_nonce(&self, connector: OutPoint) -> Result<Option<u64>, ClientError>;
+
+    /// Lists the account's withdrawals that the ledger has executed from posts, oldest first. It reads
+    /// the account's whole statement.
+    async fn list_executed_exits(&self) -> Result<Vec<SignedAction>, ClientError>;
 
     /// Lists the withdrawals that are debited or posted, and whose Payout is not final.
     async fn list_unpaid_withdrawals(&self) -> Result<Vec<UnpaidWithdrawal>, ClientError>;

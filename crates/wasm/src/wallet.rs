@@ -203,7 +203,13 @@ impl Wallet {
         call.run_query(async {
             Ok(json::describe_link_report(&match is_cancelling {
                 true => self.engine.cancel_link(&link).await?,
-                false => self.engine.collect_link(&link).await?,
+                false => {
+                    let report = self.engine.collect_link(&link).await?;
+                    if matches!(report.outcome, engine::Outcome::Paid) && !report.is_repeat {
+                        self.engine.acknowledge_link(&link).await?;
+                    }
+                    report
+                }
             }))
         })
         .await

@@ -23,10 +23,11 @@ async fn named_base_payment_is_made_once_and_never_after_its_cancellation() -> a
     }
     devnet.base_admin.mine_blocks(1).await?;
 
-    // The first device is killed while its payment is unconfirmed, and raises its fee.
+    // The first device is killed after its funding, and again while its payment is unconfirmed.
     devnet.base_admin.set_block_interval(None).await?;
     first.kill_at_event(&build_command("may"), "confirmed").await;
     assert_eq!(second.run_wallet(&["lookup", "may"]).await["state"], "open");
+    devnet.base_admin.mine_blocks(6).await?;
     first.kill_at_event(&["resume", "may", "--fee=900"], "confirmed").await;
     devnet.base_admin.set_block_interval(block_interval).await?;
     let repeat = second.run_wallet(&build_command("may")).await;

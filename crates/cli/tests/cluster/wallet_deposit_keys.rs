@@ -3,7 +3,7 @@
 use tokio::sync::Notify;
 use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
-use tovana_keys::ToBitcoin as _;
+use tovana_keys::{Keys, ToBitcoin as _};
 use tovana_protocol::Amount;
 use tovana_protocol::base::TxOut;
 use tovana_wallet::{
@@ -16,6 +16,25 @@ use crate::wallet_user::TIMEOUT;
 
 const BLOCK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(300);
 const AMOUNT: Amount = Amount(50_000);
+
+/// Drops the payment of `request` at the first event for which `is_last` holds.
+async fn interrupt_payment(
+    device: &Engine<MemoryStore, ClientTransport, Keys>,
+    request: Request,
+    is_last: fn(&Event) -> bool,
+) {
+    let reached = Notify::new();
+    let on_event = |event| {
+        if is_last(&event) {
+            reached.notify_one();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = reached.notified() => {}
+        result = device.pay(request, &on_event) => panic!("the deposit ended with {result:?}"),
+    }
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn keyed_deposit_is_made_once_and_never_after_its_cancellation() -> anyhow::Result<()> {
@@ -108,16 +127,8 @@ async fn key_of_a_deposit_is_refused_while_the_base_ledger_is_unreachable() {
     };
     let rows = vec![Terms::new(Payee::Account(keys.get_address()), AMOUNT)];
     let request = Request { key: Some("may".to_owned()), ..Request::new(Kind::Deposit, rows) };
-    let (first, certifying) = (start_device(), Notify::new());
-    let report_certifying = |event| {
-        if event == Event::Certifying {
-            certifying.notify_one();
-        }
-    };
-    tokio::select! {
-        result = first.pay(request.clone(), &report_certifying) => panic!("it ended with {result:?}"),
-        () = certifying.notified() => {}
-    }
+    let is_funded = |event: &Event| matches!(event, Event::Confirmed { .. });
+    interrupt_payment(&start_device(), request.clone(), is_funded).await;
 
     devnet.kill_nodes(&[NodeId::Base]);
     let result = start_device().prepare(Request { kind: Kind::Transfer, ..request }).await;
@@ -145,36 +156,33 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
         admin.mine_blocks(6).await.map(drop)
     };
 
-    admin.set_block_interval(None).await?;
     for index in 0..keys.len() {
         request_coin(index, 1_000_000).await?;
     }
+    // Two devices stop with a signed deposit, and two after their funding.
     let devices = [0, 1, 2, 3].map(start_device);
+    admin.set_block_interval(None).await?;
     for (index, device) in devices.iter().enumerate() {
-        let registered = Notify::new();
-        let report_registered = |event| {
-            if matches!(event, Event::Registered { .. }) {
-                registered.notify_one();
-            }
-        };
-        tokio::select! {
-            result = device.pay(build_request(index), &report_registered) => {
-                panic!("the deposit ended with {result:?}");
-            }
-            () = registered.notified() => {}
+        let is_funded = |event: &Event| matches!(event, Event::Confirmed { .. });
+        interrupt_payment(device, build_request(index), is_funded).await;
+        if index % 2 == 0 {
+            admin.mine_blocks(6).await?;
+            let is_signed = |event: &Event| matches!(event, Event::Registered { .. });
+            interrupt_payment(device, build_request(index), is_signed).await;
         }
+        admin.drop_transactions(None).await?;
     }
-    // The last device stops between its funding and its certificates.
-    let (last_device, certifying) = (start_device(4), Notify::new());
-    let report_certifying = |event| {
-        if event == Event::Certifying {
-            certifying.notify_one();
+    // The last device is still running when its funding is dropped.
+    let (last_device, funded) = (start_device(4), Notify::new());
+    let report_funded = |event| {
+        if matches!(event, Event::Confirmed { .. }) {
+            funded.notify_one();
         }
     };
-    let mut paused = Box::pin(last_device.pay(build_request(4), &report_certifying));
+    let mut paused = Box::pin(last_device.pay(build_request(4), &report_funded));
     tokio::select! {
         biased;
-        () = certifying.notified() => {}
+        () = funded.notified() => {}
         result = &mut paused => panic!("the deposit ended with {result:?}"),
     }
     assert_eq!(last_device.get_store().list_unfinished().await?.len(), 1);
@@ -185,11 +193,11 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
     let report = paused.await?;
     assert!(matches!(report.outcome, Outcome::Paid), "{report:?}");
 
-    // Another device spends the input of the funding, and so the first one must fund again.
+    // Another device spends the input of the funding, and so the cancellation must fund again.
     let rows = vec![Terms::new(Payee::Base(keys[3].claim.get_output_key()), Amount(1))];
     let report = start_device(3).pay(Request::new(Kind::BasePayment, rows), &|_| {}).await?;
     assert!(matches!(report.outcome, Outcome::Paid), "{report:?}");
-    let report = devices[3].resume("may", Default::default(), &|_| {}).await?;
+    let report = devices[3].lookup("may").await?;
     assert!(matches!(report.outcome, Outcome::Open(_)), "{report:?}");
     let cancellation = devices[3].cancel("may", &|_| {}).await?;
     for report in [cancellation, start_device(3).pay(build_request(3), &|_| {}).await?] {

@@ -15,6 +15,11 @@ async fn links_and_requests_pay_once() {
     let (relative, _) = User::create(&devnet, "relative", &["--no-passphrase"]).await;
     check_links(&devnet, &sender, &relative).await;
     check_requests(&devnet, &sender, &relative).await;
+
+    sender.run_wallet(&["link", "create", "4000"]).await;
+    let exit = sender.build_command(&["exit"]).output().await.unwrap();
+    let warnings = String::from_utf8_lossy(&exit.stderr);
+    assert!(warnings.contains("leaves out the 4000 in open payment links"), "{exit:?}");
 }
 
 fn get_text<'a>(value: &'a Value, field: &str) -> &'a str {
@@ -67,6 +72,19 @@ async fn check_links(devnet: &Devnet, sender: &User, relative: &User) {
     let exit = ["link", "exit", get_text(&created, "link")];
     let payout = relative.run_wallet(&exit).await;
     assert_eq!((&payout["state"], &payout["amount"]), (&json!("paid"), &json!(9_110 - 1_100)));
+
+    // Each link's exit has nonce 0.
+    let created = sender.run_wallet(&["link", "create", "8000"]).await;
+    let exit = ["link", "exit", get_text(&created, "link")];
+    let (second_payout, history) =
+        (relative.run_wallet(&exit).await, relative.run_wallet(&["history"]).await);
+    let txids = Vec::from_iter(
+        history["base_transactions"].as_array().unwrap().iter().map(|it| &it["txid"]),
+    );
+    assert!(
+        txids.contains(&&payout["txid"]) && txids.contains(&&second_payout["txid"]),
+        "{history}"
+    );
 }
 
 async fn check_requests(devnet: &Devnet, payer: &User, payee: &User) {

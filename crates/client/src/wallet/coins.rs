@@ -82,9 +82,19 @@ impl Wallet {
                 return Ok((funder, None));
             }
         }
+        Ok((self.clone(), Some(self.sign_merge(required, merge_fee, reserved).await?)))
+    }
+
+    /// Signs a transaction that makes one coin of `amount` under [`Self::get_base_key`].
+    pub async fn sign_merge(
+        &self,
+        amount: Amount,
+        fee: Amount,
+        reserved: &[OutPoint],
+    ) -> Result<Transaction, ClientError> {
         let output =
-            TxOut { value: required.to_bitcoin(), script_pubkey: self.base_key.build_script() };
-        Ok((self.clone(), Some(self.sign_base_payment(vec![output], merge_fee, reserved).await?)))
+            TxOut { value: amount.to_bitcoin(), script_pubkey: self.base_key.build_script() };
+        self.sign_base_payment(vec![output], fee, reserved).await
     }
 
     /// Signs a transaction that pays `outputs` from any of the wallet's coins but `reserved`. No two
@@ -110,22 +120,77 @@ impl Wallet {
         outputs: Vec<TxOut>,
         fee: Amount,
     ) -> Result<Transaction, ClientError> {
-        let mut inputs = Vec::new();
-        for outpoint in outpoints {
-            let (txid, parent) = (
-                outpoint.txid.to_protocol(),
-                self.client.read_transaction(outpoint.txid.to_protocol()).await?,
-            );
-            inputs.push(
-                self.find_owned_output(&parent, outpoint.vout)
-                    .ok_or(ClientError::MissingParent { txid })?,
-            );
-        }
+        let inputs = self.read_owned_coins(outpoints).await?;
         let (total, required) = (sum_coins(&inputs), sum_costs(&outputs, fee));
         if total < required {
             return Err(ClientError::InsufficientCoins { total, required });
         }
         Ok(self.sign_spend_with_sequence(&inputs, outputs, fee, sequence))
+    }
+
+    /// Like [`Self::sign_replacement`]. If `outpoints` hold too little, it adds coins that are not `reserved`.
+    pub async fn sign_extended_spend(
+        &self,
+        outpoints: &[OutPoint],
+        sequence: Sequence,
+        outputs: Vec<TxOut>,
+        fee: Amount,
+        reserved: &[OutPoint],
+    ) -> Result<Transaction, ClientError> {
+        let mut inputs = self.read_owned_coins(outpoints).await?;
+        let deficit = sum_costs(&outputs, fee).saturating_sub(sum_coins(&inputs));
+        if deficit > Amount::ZERO {
+            let mut coins = self.list_unreserved_coins().await?;
+            // An unconfirmed coin may descend from the transaction that this one replaces.
+            coins.retain(|OwnedCoin { coin, .. }| {
+                coin.height.is_some()
+                    && !reserved.contains(&coin.outpoint)
+                    && !outpoints.contains(&coin.outpoint)
+            });
+            inputs.extend(select_coins(
+                coins,
+                deficit,
+                MAX_INPUT_COUNT.saturating_sub(inputs.len()),
+            )?);
+        }
+        Ok(self.sign_spend_with_sequence(&inputs, outputs, fee, sequence))
+    }
+
+    /// Whether `outpoint`, which a transaction on the base ledger spends, is under a key of the wallet.
+    pub async fn is_own_coin(&self, outpoint: OutPoint) -> Result<bool, ClientError> {
+        if outpoint.is_null() {
+            return Ok(false);
+        }
+        let parent = self.client.read_transaction(outpoint.txid.to_protocol()).await?;
+        Ok(self.find_owned_output(&parent, outpoint.vout).is_some())
+    }
+
+    /// Returns the fee of `transaction`, whose parents the base ledger has.
+    pub async fn read_transaction_fee(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<Amount, ClientError> {
+        let mut total = Amount::ZERO;
+        for OutPoint { txid, vout } in transaction.input.iter().map(|input| input.previous_output) {
+            let parent = self.client.read_transaction(txid.to_protocol()).await?;
+            let value = parent.output.get(vout as usize).map(|output| output.value.to_protocol());
+            total = total.saturating_add(value.unwrap_or_default());
+        }
+        Ok(total.saturating_sub(sum_costs(&transaction.output, Amount::ZERO)))
+    }
+
+    async fn read_owned_coins(
+        &self,
+        outpoints: &[OutPoint],
+    ) -> Result<Vec<OwnedCoin>, ClientError> {
+        let mut coins = Vec::new();
+        for outpoint in outpoints {
+            let txid = outpoint.txid.to_protocol();
+            let parent = self.client.read_transaction(txid).await?;
+            let coin = self.find_owned_output(&parent, outpoint.vout);
+            coins.push(coin.ok_or(ClientError::MissingParent { txid })?);
+        }
+        Ok(coins)
     }
 
     pub(super) fn find_owned_output(

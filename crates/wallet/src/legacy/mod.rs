@@ -4,6 +4,7 @@
 
 mod transfers;
 mod unnamed_files;
+mod withdrawal_keys;
 
 use bitcoin::Transaction;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ use crate::{Attempt, BaseFunding, Kind, Method, Payee, Proof, Record, Row, State
 
 /// Starts the name that a released wallet generated for a payroll without one.
 pub const GENERATED_NAME_PREFIX: &str = "unnamed-rows-";
+/// Starts the identifier of imported withdrawals of whose key only a digest was stored.
+pub const KEYED_PREFIX: &str = "legacy-";
 /// Starts the identifier of any other imported work that had no name.
 pub const UNNAMED_PREFIX: &str = "legacy-unnamed-";
 

@@ -2,21 +2,24 @@
 //!
 //! A transfer under a key *funds* an account whose secret the link holds. The first transfer from
 //! that account decides the link. Collecting and cancelling both sign that nonce, so the ledger
-//! executes exactly one of them, and neither needs a store.
+//! executes exactly one of them. The collector stores the salt of its transfer until the user has
+//! seen the outcome, so that a lost answer does not make the collection look like a repeat.
 
 mod code;
 mod funding;
+
+use std::any::Any;
 
 use futures::future::try_join_all;
 use tovana_client::{ClientError, IdempotencyKey};
 use tovana_keys::Keys;
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Address, Amount, PaymentIdentity, Receipt};
+use tovana_protocol::{Action, Address, Amount, PaymentIdentity, Receipt, Salt};
 
 pub use self::code::Link;
 use crate::call::{CONCURRENT_READ_COUNT, Call};
 use crate::chain::build_transfer;
-use crate::identifier::LINK_PREFIX;
+use crate::identifier::{LINK_PREFIX, parse_salt};
 use crate::pipeline::BatchEnd;
 use crate::{
     AccountView, Engine, Error, ExecutedAction, Failure, Kind, MemoryStore, Method, OnEvent,
@@ -68,10 +71,13 @@ pub struct LinkReport {
     pub status: LinkStatus,
     /// `Paid` means that this wallet has the funds. After `Open`, repeat the call.
     pub outcome: Outcome,
-    /// Whether an earlier call may have reported the same payment.
+    /// Whether an earlier call may have reported the same payment. A collection is new only in the
+    /// store that has made it, and until [`Engine::acknowledge_link`].
     pub is_repeat: bool,
     /// The receipt of the transfer that has decided the link.
     pub receipt: Option<Receipt>,
+    /// Keeps other calls on the store from reporting the same collection as new.
+    _lock: Option<Box<dyn Any + Send + Sync>>,
 }
 
 type LinkCall<'a, T> = Call<'a, MemoryStore, T, Keys>;
@@ -129,10 +135,14 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     /// account's whole history.
     pub async fn list_links(&self) -> Result<Vec<LinkStatus>, Error> {
         let account = self.transport.read_account(true).await?;
-        let mut end = self.start_call(false, &|_| {})?.find_next_nonce(&account).await?;
-        let mut links = Vec::new();
+        let call = self.start_call(false, &|_| {})?;
+        let (mut end, mut links) = (call.find_next_nonce(&account).await?, Vec::new());
         while let Some(nonce) = end.checked_sub(1) {
-            let page = match self.transport.list_actions(nonce).await {
+            let page = match self.transport.count_unlogged_nonces(nonce).await? {
+                0 => self.transport.list_actions(nonce).await,
+                count => Ok(vec![None; count]),
+            };
+            let page = match page {
                 // During forced progress, the nonce of an exit has no final action.
                 Err(ClientError::UnknownAction { .. })
                     if self.transport.read_withdrawal(nonce, false).await?.is_some() =>
@@ -163,8 +173,19 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     }
 
     /// Moves the link's amount to this account, which need not exist. It is safe to repeat.
+    /// Call [`Self::acknowledge_link`] once the user has seen the report, and before it is dropped.
     pub async fn collect_link(&self, link: &Link) -> Result<LinkReport, Error> {
-        self.spend_link(link, LinkState::Collected { recipient: Some(self.address) }).await
+        let (call, name) = (self.start_call(false, &|_| {})?, format_collection_name(link));
+        let lock = call.acquire_lock(&name).await?;
+        let stored_salt = self.store.load_value(&name).await?.and_then(|it| parse_salt(&it));
+        let salt = stored_salt.unwrap_or_else(|| call.generate_salt());
+        let target = LinkState::Collected { recipient: Some(self.address) };
+        Ok(LinkReport { _lock: Some(Box::new(lock)), ..self.spend_link(link, target, salt).await? })
+    }
+
+    /// Records that the user has seen the collection of `link`. From then on it is a repeat.
+    pub async fn acknowledge_link(&self, link: &Link) -> Result<(), Error> {
+        Ok(self.store.save_value(&format_collection_name(link), "").await?)
     }
 
     /// Takes back all that an own link holds, unless it is collected first. It is safe to repeat.
@@ -173,7 +194,8 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
             let message = "another wallet has created this link, and only that one can cancel it";
             return Err(Error::InvalidRequest(message.to_owned()));
         }
-        self.spend_link(link, LinkState::Cancelled).await
+        let salt = self.start_call(false, &|_| {})?.generate_salt();
+        self.spend_link(link, LinkState::Cancelled, salt).await
     }
 
     /// Withdraws all that the link holds by a forced exit, which needs no operator. It is safe to
@@ -224,13 +246,22 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         Ok(Engine::new(MemoryStore::default(), self.transport.switch_account(&keys), keys))
     }
 
-    /// Signs the transfer that gives the link the state `target`, unless another has decided it.
-    async fn spend_link(&self, link: &Link, target: LinkState) -> Result<LinkReport, Error> {
+    /// Signs the transfer that gives the link the state `target`, unless another has decided it. The
+    /// report is new if the deciding transfer has `salt`.
+    async fn spend_link(
+        &self,
+        link: &Link,
+        target: LinkState,
+        salt: Salt,
+    ) -> Result<LinkReport, Error> {
         let engine = self.open_link(link)?;
         let call = engine.start_call(false, &|_| {})?;
         let (mut state, mut account) = self.read_link_state(&call, link).await?;
         if state == LinkState::Unfunded {
             return Err(Error::LinkUnfunded { amount: link.get_amount() });
+        }
+        if state == LinkState::Open && target != LinkState::Cancelled {
+            self.store.save_value(&format_collection_name(link), &salt.to_string()).await?;
         }
         let start = call.transport.get_time();
         let submit = async {
@@ -243,8 +274,7 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
                     _ => (link.get_amount(), COLLECTION_REFERENCE.to_owned()),
                 };
                 let terms = Terms { payee: Payee::Account(self.address), amount, reference };
-                let action =
-                    build_transfer(&terms, Some(PaymentIdentity::Salt(call.generate_salt())));
+                let action = build_transfer(&terms, Some(PaymentIdentity::Salt(salt)));
                 let entropy = call.transport.generate_entropy();
                 let sent =
                     call.register_action(call.sign_action(account.nonce, action, entropy).await?);
@@ -275,8 +305,9 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
             Ok(()) => Outcome::Failed(Failure::LinkCollected),
         };
         let progress = std::mem::take(&mut *call.progress.lock());
-        let (status, is_repeat) = (self.build_status(link, state), progress.paid_count == 0);
-        Ok(LinkReport { status, outcome, is_repeat, receipt: progress.receipt })
+        let is_repeat = progress.link_identity != Some(PaymentIdentity::Salt(salt));
+        let status = self.build_status(link, state);
+        Ok(LinkReport { status, outcome, is_repeat, receipt: progress.receipt, _lock: None })
     }
 
     /// A takeover may have skipped the first nonces of the link's account.
@@ -292,7 +323,9 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
             account = call.transport.read_account(true).await?;
         }
         for nonce in 0..account.nonce {
-            let state = match call.transport.read_nonce(nonce).await {
+            let is_unlogged = call.transport.count_unlogged_nonces(nonce).await? > 0;
+            let read = if is_unlogged { Ok(None) } else { call.transport.read_nonce(nonce).await };
+            let state = match read {
                 Ok(Some(executed)) => self.classify_action(call, link, &executed),
                 _ if call.transport.read_withdrawal(nonce, false).await?.is_some() => {
                     LinkState::Collected { recipient: None }
@@ -318,6 +351,9 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     ) -> LinkState {
         call.accept_transfer(executed);
         let action = &executed.signed.action;
+        if let Action::Pay(payment) = action {
+            call.progress.lock().link_identity = Some(payment.identity);
+        }
         let transfer = action.get_transfer().filter(|(_, amount)| *amount >= link.get_amount());
         let recipient = transfer.map(|(recipient, _)| recipient);
         let is_to_sender = recipient.is_some()
@@ -331,4 +367,9 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
     fn build_status(&self, link: &Link, state: LinkState) -> LinkStatus {
         LinkStatus { link: link.clone(), is_own: link.is_created_by(&self.signer), state }
     }
+}
+
+/// Returns the name of the lock, and of the stored salt, of this wallet's collection of `link`.
+fn format_collection_name(link: &Link) -> String {
+    format!("collection {}", link.get_address())
 }

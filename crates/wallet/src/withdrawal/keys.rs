@@ -80,7 +80,7 @@ pub(super) fn derive_owner<'a>(
     derive_child(key, terms).mark_as_generated().0
 }
 
-fn derive_child(key: IdempotencyKey, path: impl BorshSerialize) -> IdempotencyKey {
+pub(crate) fn derive_child(key: IdempotencyKey, path: impl BorshSerialize) -> IdempotencyKey {
     IdempotencyKey(Digest::hash_value(Domain::IdempotencyKey, &(1u8, key.0, path)))
 }
 
@@ -93,7 +93,7 @@ pub(super) fn hash_terms(key: IdempotencyKey, terms: &Terms) -> Digest {
     )
 }
 
-pub(super) fn get_destination(terms: &Terms) -> OutputKey {
+pub(crate) fn get_destination(terms: &Terms) -> OutputKey {
     let Payee::Base(destination) = terms.payee else {
         unreachable!("the payee of a withdrawal is a base key");
     };

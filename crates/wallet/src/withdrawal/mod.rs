@@ -14,7 +14,7 @@ use futures::future::join;
 use tovana_client::ClientError;
 use tovana_protocol::{Amount, Parameters};
 
-pub(crate) use self::keys::{derive_rows, read_row};
+pub(crate) use self::keys::{derive_child, derive_rows, get_destination, read_row};
 pub use self::untracked::KnownWithdrawals;
 use crate::call::Call;
 use crate::{AccountView, Error, Method, Quote, Record, Row, Signer, State, Store, Transport};
@@ -132,7 +132,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         payer_fee.saturating_add(self.compute_fee(0, keys::get_row_key(row).iter().len()))
     }
 
-    fn get_withdrawal_limit(&self) -> Amount {
+    pub(crate) fn get_withdrawal_limit(&self) -> Amount {
         self.engine.rules.get_max_withdrawal_amount(self.get_parameters())
     }
 

@@ -28,8 +28,32 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     pub(super) async fn refresh_all_rows(&self, record: &mut Record) -> Result<LockReads, Error> {
+        if record.is_whole_balance {
+            Box::pin(self.adopt_whole_balance(record)).await?;
+        }
         let is_file = is_file(record);
         self.refresh_rows(record.rows.iter_mut().collect(), is_file).await
+    }
+
+    /// Takes the rows with which another device has withdrawn the whole balance under the key of
+    /// `record`. Their amounts, and so their keys, may differ from those of this device.
+    async fn adopt_whole_balance(&self, record: &mut Record) -> Result<(), Error> {
+        let first_row = record.rows.first().filter(|_| record.list_states().all(State::is_due));
+        let Some((key, owner)) = first_row.and_then(get_lock) else { return Ok(()) };
+        let LockRead { read, is_marked } = self.read_lock(key).await?;
+        let Some(lock) = read.record.filter(|it| it.chain_digest != owner) else { return Ok(()) };
+        let other = self.read_unlisted(&record.id).await?;
+        let is_same = |row: &Row| row.terms.payee == record.rows[0].terms.payee;
+        let is_listed = !other.rows.is_empty() && other.unlisted_state.is_none();
+        if !other.rows.is_empty() && (!other.has_kind_of(record) || !other.rows.iter().all(is_same))
+        {
+            if read.is_proved && !is_marked {
+                record.fail_due_rows(&Failure::KeyReused { nonce: lock.nonce });
+            }
+        } else if is_listed {
+            record.rows = other.rows;
+        }
+        Ok(())
     }
 
     /// The locks are read first, so a row that then has no record did not execute before them.
@@ -78,8 +102,17 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             }
         }
         let State::Executed { nonce, attempt } = &mut row.state else { return Ok(()) };
-        let (nonce, tip) = (*nonce, self.transport.read_base_tip().await?);
-        let recorded = self.transport.read_withdrawal(nonce, attempt.is_none()).await?;
+        let tip = self.transport.read_base_tip().await?;
+        let mut recorded = self.transport.read_withdrawal(*nonce, attempt.is_none()).await?;
+        // The row's receipt may be for the logged copy of an exit, which has only used a nonce.
+        if let (None, Some(own)) = (&recorded, &attempt)
+            && let Some(use_nonce) =
+                self.transport.find_connector_nonce(own.withdrawal.connector.outpoint).await?
+        {
+            (*nonce, recorded) =
+                (use_nonce, self.transport.read_withdrawal(use_nonce, false).await?);
+        }
+        let nonce = *nonce;
         // Another device's attempt may have executed, and its connector is the one that is paid.
         if let Some(signed) = recorded.as_ref().and_then(|it| it.signed.as_ref()) {
             *attempt = read_attempt(signed, tip);
@@ -267,19 +300,21 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         key: IdempotencyKey,
         last_nonce: u64,
     ) -> Result<(), Error> {
-        let (mut fee, mut rows) = (Amount::ZERO, Vec::new());
-        let mut add_row = |rows: &mut Vec<Row>, signed: &SignedAction, nonce| {
-            if let Some(row) =
-                read_row(&signed.action).filter(|row| get_lock(row).is_some_and(|it| it.0 == key))
+        let (mut fee, mut rows, mut row_keys) = (Amount::ZERO, Vec::new(), HashSet::new());
+        // The log may hold a copy of an exit, so only the record of a row's key has its nonce.
+        let mut add_row = |rows: &mut Vec<Row>, signed: &SignedAction| {
+            if let Some(row) = read_row(&signed.action)
+                && get_lock(&row).is_some_and(|it| it.0 == key)
+                && row_keys.insert(get_row_key(&row))
             {
                 fee = signed.action.get_withdrawal().map_or(fee, |it| it.fee);
-                rows.push(Row { state: State::Executed { nonce, attempt: None }, ..row });
+                rows.push(row);
             }
         };
         if let Some(signed) =
             self.transport.read_withdrawal(last_nonce, true).await?.and_then(|it| it.signed)
         {
-            add_row(&mut rows, &signed, last_nonce);
+            add_row(&mut rows, &signed);
         }
         let is_complete = |rows: &[Row]| match rows.first().and_then(|row| row.identity) {
             Some(PaymentIdentity::Locked { owner, .. }) => {
@@ -291,10 +326,14 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         while end > 0 && !is_complete(&rows) {
             for executed in self.transport.list_actions(end - 1).await? {
                 end = end.saturating_sub(1);
-                executed.into_iter().for_each(|it| add_row(&mut rows, &it.signed, end));
+                executed.into_iter().for_each(|it| add_row(&mut rows, &it.signed));
             }
         }
-        // A marker has ended the other rows, but an exit that has executed may be among them.
+        if !is_complete(&rows) {
+            let exits = self.transport.list_executed_exits().await?;
+            exits.iter().rev().for_each(|signed| add_row(&mut rows, signed));
+        }
+        // A marker may have ended the other rows, but the nodes may also have omitted an exit.
         record.unlisted_state = (!is_complete(&rows)).then_some(State::Open);
         record.rows = rows.into_iter().rev().collect();
         record.method = Method::Withdrawal { fee, is_forced: false };
@@ -302,11 +341,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 }
 
-/// Whether several rows share one lock, which another version of the same file may have taken.
+/// Whether another version of the same file, or of the whole balance, may have taken the rows' lock.
 pub(super) fn is_file(record: &Record) -> bool {
     // A row that has executed in another version has the owner of that version.
     let get_key = |row| get_lock(row).map(|(key, _)| key);
-    matches!(record.rows.as_slice(), [first, second, ..] if get_key(first) == get_key(second))
+    record.is_whole_balance
+        || matches!(record.rows.as_slice(), [first, second, ..] if get_key(first) == get_key(second))
 }
 
 /// Whether `row` is due, and its lock has a marker, which no node has proved.

@@ -30,7 +30,7 @@ async fn fund_link(engine: &TestEngine, key: Option<&str>) -> Result<Report, Err
 }
 
 impl Fixture {
-    async fn create_link(&self, key: Option<&str>) -> Link {
+    pub async fn create_link(&self, key: Option<&str>) -> Link {
         let engine = self.start_engine(&self.store);
         let report = fund_link(&engine, key).await.unwrap();
         engine.acknowledge(&report.record.id).await.unwrap();
@@ -38,7 +38,7 @@ impl Fixture {
     }
 
     /// Index 0 is the sender. Each other is a wallet without an account.
-    fn start_holder(&self, index: u8, step_count: usize) -> (TestEngine, Address) {
+    pub fn start_holder(&self, index: u8, step_count: usize) -> (TestEngine, Address) {
         let keys =
             if index == 0 { self.world.lock().keys.clone() } else { Keys::from_seed([index; 32]) };
         let engine = Process::start(&self.world, &MemoryStore::default(), step_count);

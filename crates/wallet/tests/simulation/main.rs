@@ -3,15 +3,21 @@
 //! `TOVANA_SCHEDULES` sets the number of schedules, `TOVANA_SEED` the first seed, and `TOVANA_TRACE`
 //! prints each command's result.
 
+mod base_ledger;
+mod base_payments;
 mod cases;
 mod devices;
+mod earlier_keys;
+mod exits;
 mod fixture;
+mod interruptions;
 mod links;
 mod pipeline;
 mod process;
 mod schedule;
 mod unnamed_files;
 mod users;
+mod whole_balances;
 mod world;
 
 use std::collections::BTreeMap;
@@ -31,7 +37,7 @@ fn read_variable(name: &str) -> Option<u64> {
 /// Runs `task` with a paused clock, while the base chain of `world` grows.
 fn run_in_world<R>(world: &SharedWorld, task: impl Future<Output = R>) -> R {
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    let runtime = builder.enable_time().start_paused(true).build().unwrap();
+    let runtime = builder.enable_all().start_paused(true).build().unwrap();
     let mine_blocks = async {
         for _ in 0..10_000 {
             sleep(BLOCK_INTERVAL).await;
@@ -49,11 +55,16 @@ fn run_in_world<R>(world: &SharedWorld, task: impl Future<Output = R>) -> R {
 
 #[test]
 fn each_payment_is_made_once_and_reported_truthfully() {
+    run_schedules(DEFAULT_SCHEDULE_COUNT, schedule::run_schedule);
+}
+
+/// `run_schedule` takes a seed, and returns how often each outcome was reported.
+fn run_schedules(default_count: u64, run_schedule: fn(u64) -> BTreeMap<String, usize>) {
     let first_seed = read_variable("TOVANA_SEED").unwrap_or(0);
-    let schedule_count = read_variable("TOVANA_SCHEDULES").unwrap_or(DEFAULT_SCHEDULE_COUNT);
+    let schedule_count = read_variable("TOVANA_SCHEDULES").unwrap_or(default_count);
     let (mut outcome_counts, mut failure_count) = (BTreeMap::<_, usize>::new(), 0);
     for seed in first_seed..first_seed + schedule_count {
-        match catch_unwind(|| schedule::run_schedule(seed)) {
+        match catch_unwind(|| run_schedule(seed)) {
             Ok(counts) => counts
                 .into_iter()
                 .for_each(|(name, count)| *outcome_counts.entry(name).or_default() += count),

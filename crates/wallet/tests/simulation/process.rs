@@ -4,11 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt as _;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
-use tovana_client::api::{ApiError, ErrorCode, WithdrawalState};
+use tovana_client::api::{ApiError, ErrorCode, PaymentRecord, WithdrawalState};
 use tovana_client::{ClientError, IdempotencyKey, Wallet};
 use tovana_keys::Keys;
 use tovana_ledger::{LedgerError, Queries as _, WithdrawalId};
@@ -22,7 +23,7 @@ use tovana_wallet::{
     Store, StoreError, Submitted, Transport, UnpaidWithdrawal,
 };
 
-use crate::world::{Mode, SharedWorld, World};
+use crate::world::{Mode, SharedWorld, World, WriteFault};
 
 pub const BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 pub const TIMEOUT: Duration = Duration::from_secs(8);
@@ -41,6 +42,7 @@ pub struct Process {
     address: Address,
     is_restricted: bool,
     life: Arc<(Mutex<Life>, Notify)>,
+    coin_wallet: Option<Arc<Wallet>>,
 }
 
 struct Life {
@@ -52,13 +54,24 @@ struct Life {
 
 impl Process {
     pub fn start(world: &SharedWorld, store: &MemoryStore, remaining_steps: usize) -> TestEngine {
-        let (genesis, network_id, keys) = {
+        let (genesis, network_id, keys): (Arc<Genesis>, _, _) = {
             let world = world.lock();
             (world.genesis.clone().into(), world.network.config.network_id, world.keys.clone())
         };
         let life = Arc::new((Life { remaining_steps, min_state_index: 0 }.into(), Notify::new()));
         let (world, store, start) = (world.clone(), store.clone(), Instant::now());
+        let reader = store.clone();
+        let list_reserved_coins = move || {
+            let records = reader.list_unfinished().now_or_never().unwrap().unwrap();
+            std::future::ready(Ok(records.iter().flat_map(Record::list_reserved_coins).collect()))
+        };
+        let coin_wallet = world.lock().base.as_ref().map(|base| {
+            let wallet =
+                Wallet::new(base.connect_client(&genesis), keys.clone()).with_descriptor_key();
+            Arc::new(wallet.with_reserved_coins(list_reserved_coins))
+        });
         let process = Self {
+            coin_wallet,
             world,
             store,
             genesis,
@@ -96,14 +109,19 @@ impl Process {
         write: impl Future<Output = Result<(), StoreError>>,
     ) -> Result<(), StoreError> {
         self.take_step().await;
-        let is_disk_full = {
+        let (is_disk_full, write_fault) = {
             let mut world = self.world.lock();
-            world.draw_fault() && world.draw_fault()
+            (world.draw_fault() && world.draw_fault(), world.write_fault)
         };
         if is_disk_full {
             return Err(StoreError("the disk is full".to_owned()));
         }
         write.await?;
+        match write_fault {
+            Some(WriteFault::SlowSync) => sleep(BLOCK_INTERVAL).await,
+            Some(WriteFault::FailedSync) => return Err(StoreError("the sync failed".to_owned())),
+            None => {}
+        }
         self.take_step().await;
         Ok(())
     }
@@ -135,6 +153,23 @@ impl Process {
             life.min_state_index = index;
         }
         Ok((world.states[index].clone(), self.address, is_proved))
+    }
+
+    fn is_unlogged_in_outage(&self, nonce: u64) -> bool {
+        let world = self.world.lock();
+        !(world.has_quorum()
+            || world.link_actions.contains_key(&(self.address, nonce))
+            || self.address == world.get_address() && world.nonce_uses.contains_key(&nonce))
+    }
+
+    /// Without a quorum, no node says that the log lacks an action.
+    async fn check_log_has_nonce(&self, nonce: u64) -> Result<(), ClientError> {
+        let is_answered = !self.is_unlogged_in_outage(nonce);
+        if !is_answered {
+            sleep(TIMEOUT).await;
+        }
+        let last_error = "no quorum".to_owned();
+        is_answered.then_some(()).ok_or(ClientError::Unavailable { elapsed: TIMEOUT, last_error })
     }
 
     /// Returns the answer for `signed`, or `None` if it gets none within the timeout.
@@ -273,7 +308,7 @@ impl Transport for Process {
     }
 
     fn get_coin_wallet(&self) -> Option<&Wallet> {
-        None
+        self.coin_wallet.as_deref()
     }
 
     async fn read_account(&self, is_latest: bool) -> Result<AccountView, ClientError> {
@@ -301,7 +336,20 @@ impl Transport for Process {
         Ok(KeyRead { record: state.get_payment_record(address, key.0), is_proved })
     }
 
+    async fn read_key_after_import(
+        &self,
+        key: IdempotencyKey,
+        height: BaseHeight,
+    ) -> Result<Option<PaymentRecord>, ClientError> {
+        let deadline = Instant::now() + TIMEOUT;
+        while self.world.lock().network.get_height() < height && Instant::now() < deadline {
+            sleep(BLOCK_INTERVAL / 4).await;
+        }
+        Ok(self.send_request().await?.network.state.get_payment_record(self.address, key.0))
+    }
+
     async fn read_nonce(&self, nonce: u64) -> Result<Option<ExecutedAction>, ClientError> {
+        self.check_log_has_nonce(nonce).await?;
         let world = self.send_request().await?;
         if self.address == world.get_address() {
             return find_nonce_use(&world, nonce);
@@ -311,8 +359,17 @@ impl Transport for Process {
     }
 
     async fn list_actions(&self, nonce: u64) -> Result<Vec<Option<ExecutedAction>>, ClientError> {
+        self.check_log_has_nonce(nonce).await?;
         let world = self.send_request().await?;
-        (nonce.saturating_sub(3)..=nonce).rev().map(|nonce| find_nonce_use(&world, nonce)).collect()
+        let earlier = (nonce.saturating_sub(3)..nonce).rev().map(|it| find_nonce_use(&world, it));
+        Ok([find_nonce_use(&world, nonce)?]
+            .into_iter()
+            .chain(earlier.map_while(Result::ok))
+            .collect())
+    }
+
+    async fn count_unlogged_nonces(&self, nonce: u64) -> Result<usize, ClientError> {
+        Ok(usize::from(self.is_unlogged_in_outage(nonce)))
     }
 
     async fn submit_actions(&self, actions: &[SignedAction]) -> Submitted {
@@ -364,6 +421,18 @@ impl Transport for Process {
     async fn find_connector_nonce(&self, connector: OutPoint) -> Result<Option<u64>, ClientError> {
         let (state, address, _) = self.read_state(false).await?;
         Ok(state.find_withdrawal_nonce(address, connector))
+    }
+
+    async fn list_executed_exits(&self) -> Result<Vec<SignedAction>, ClientError> {
+        let world = self.send_request().await?;
+        let find_signed = |(nonce, withdrawal)| {
+            let signed = world
+                .seen_actions
+                .iter()
+                .find(|it| it.action.get_withdrawal() == Some(withdrawal))?;
+            (world.nonce_uses.get(nonce) != Some(&Some(signed.clone()))).then(|| signed.clone())
+        };
+        Ok(world.withdrawals.iter().filter_map(find_signed).collect())
     }
 
     async fn list_unpaid_withdrawals(&self) -> Result<Vec<UnpaidWithdrawal>, ClientError> {

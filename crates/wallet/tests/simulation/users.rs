@@ -296,6 +296,8 @@ impl Session<'_> {
         }
         match result {
             Ok(report) => {
+                // A payment whose write has failed is open, and its report shows its identifier.
+                user.lock().intents[index].id.get_or_insert(report.record.id.clone());
                 user.lock().record_report(&world.lock(), index, &report);
                 // A repeat that the user typed before this report must still find the payment.
                 if user.lock().intents[index].running_count == 1 {

@@ -18,6 +18,8 @@ use tovana_protocol::{
 use tovana_state::Tree;
 use tovana_wallet::{Payee, Terms};
 
+use crate::base_ledger::BaseLedger;
+
 /// What the wallets are told, so that an attempt expires after 60 blocks.
 const INCLUSION_TIMEOUT_BLOCKS: u32 = 30;
 const FORCED_PROGRESS_BLOCKS: u32 = 15;
@@ -34,6 +36,13 @@ pub enum Mode {
     Outage {
         since: BaseHeight,
     },
+}
+
+/// A fault of a store's write that has taken effect.
+#[derive(Clone, Copy, Debug)]
+pub enum WriteFault {
+    SlowSync,
+    FailedSync,
 }
 
 pub struct World {
@@ -60,6 +69,9 @@ pub struct World {
     /// Posts that wait for the next base block.
     pub mempool: Vec<Transaction>,
     pub post_heights: HashMap<Txid, BaseHeight>,
+    pub write_fault: Option<WriteFault>,
+    /// The ledger of the wallet's base coins, whose tip is that of `network`.
+    pub base: Option<BaseLedger>,
 }
 
 impl World {
@@ -84,6 +96,8 @@ impl World {
             payouts: HashMap::new(),
             mempool: Vec::new(),
             post_heights: HashMap::new(),
+            write_fault: None,
+            base: None,
         };
         world.add_funds(balance);
         Arc::new(world.into())
@@ -192,6 +206,7 @@ impl World {
             }
         }
         self.network.chain.append_block(transactions);
+        self.base.iter_mut().for_each(|base| base.mine_until(height));
         self.import_blocks(self.genesis.parameters.confirmations - 1);
     }
 

@@ -52,8 +52,11 @@ struct BaseTransaction {
 }
 
 impl TransactionKind {
-    fn format_name(self, txid: Txid) -> String {
+    fn format_name(self, txid: Txid, link_address: Option<Address>) -> String {
         match self {
+            Self::Payout { nonce, .. } if let Some(address) = link_address => {
+                format!("payout-{address}-{nonce}")
+            }
             Self::Deposit => format!("deposit-{txid}"),
             // One Payout may pay several of the wallet's withdrawals.
             Self::Payout { nonce, .. } => format!("payout-{nonce}"),
@@ -62,10 +65,18 @@ impl TransactionKind {
     }
 }
 
-/// Keeps the time of a transaction's first report. A failure must not hide the payment.
-pub fn log_transaction(session: &Session, kind: TransactionKind, txid: Txid, amount: Amount) {
+/// Keeps the time of a transaction's first report. A failure must not hide the payment. The exit of
+/// a link has `link_address`, because its nonce is one of that account.
+pub fn log_transaction(
+    session: &Session,
+    kind: TransactionKind,
+    txid: Txid,
+    amount: Amount,
+    link_address: Option<Address>,
+) {
     let save = || {
-        let (files, name) = (session.get_files(&session.get_client()?), kind.format_name(txid));
+        let (files, name) =
+            (session.get_files(&session.get_client()?), kind.format_name(txid, link_address));
         if files.get_path(TRANSACTIONS, &name).exists() {
             return Ok(());
         }

@@ -212,7 +212,8 @@ fn convert_withdrawals(stored: Withdrawals, digest: &str) -> Vec<Record> {
         Withdrawals::Single(row) => (vec![*row], RunIdentity::Command, Revocations::default()),
     };
     // The file has only the digest of a key. A repeat under the key finds the rows on the ledger.
-    let prefix = if let RunIdentity::Key(_) = identity { "legacy-" } else { UNNAMED_PREFIX };
+    let prefix =
+        if let RunIdentity::Key(_) = identity { legacy::KEYED_PREFIX } else { UNNAMED_PREFIX };
     let (mut kept, mut dropped) = (Vec::new(), Vec::new());
     for (index, row) in rows.into_iter().enumerate() {
         let is_dropped = revocations.rows.iter().any(|(dropped_index, _)| *dropped_index == index);

@@ -78,12 +78,14 @@ pub async fn run_command(session: &Session, command: Command) -> anyhow::Result<
         Command::Collect(argument) => {
             let link = argument.parse_link()?;
             let result = timer.run_if(true, engine.collect_link(&link)).await;
-            print_spend(session, &link, result, "collect")
+            let _report = print_spend(session, &link, result, "collect")?;
+            session.console.warn_on_error(engine.acknowledge_link(&link).await.map_err(Into::into));
+            Ok(())
         }
         Command::Cancel(argument) => {
             let link = argument.parse_link()?;
             let result = timer.run_if(true, engine.cancel_link(&link)).await;
-            print_spend(session, &link, result, "cancel")
+            print_spend(session, &link, result, "cancel").map(drop)
         }
         Command::Show { link, qr_file } => {
             let link = link.parse_link()?;
@@ -141,15 +143,15 @@ pub fn describe_funding(link: &Link, quote: Option<Quote>) -> anyhow::Result<(Va
     Ok((value, text))
 }
 
-/// `result` is `Err` after the timeout. `verb` is the subcommand.
+/// `result` is `Err` after the timeout. `verb` is the subcommand. Returns the report of a success.
 fn print_spend(
     session: &Session,
     link: &Link,
     result: Result<Result<LinkReport, Error>, Error>,
     verb: &str,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<LinkReport> {
     let (payment_id, amount) = (link.get_address().to_string(), link.get_amount());
-    let (status, is_repeat, receipt) = match result {
+    let report = match result {
         Ok(Err(error)) => return Err(explain_refusal(error)),
         Err(cause) | Ok(Ok(LinkReport { outcome: Outcome::Open(cause), .. })) => {
             let message = format!(
@@ -163,10 +165,11 @@ fn print_spend(
             let (state, code) = (PaymentState::Failed, Some(failure.get_code()));
             return Err(PaymentError { payment_id, state, code, message }.into());
         }
-        Ok(Ok(LinkReport { status, is_repeat, receipt, .. })) => (status, is_repeat, receipt),
+        Ok(Ok(report)) => report,
     };
-    let mut value = describe_link_status(&status);
-    value["id"] = json!(receipt.map(|it| it.operation.compute_id()));
+    let LinkReport { ref status, is_repeat, ref receipt, .. } = report;
+    let mut value = describe_link_status(status);
+    value["id"] = json!(receipt.as_ref().map(|it| it.operation.compute_id()));
     value["is_repeat"] = is_repeat.into();
     let text = match (status.state, is_repeat) {
         (LinkState::Cancelled, _) => {
@@ -177,7 +180,21 @@ fn print_spend(
             "Nothing new was collected: an earlier command has moved the link's {amount} to this account."
         ),
     };
-    session.console.print_result(&value, text)
+    session.console.print_result(&value, text).map(|()| report)
+}
+
+/// The balance lacks the funds of the account's open links. A slow search for them is given up.
+pub async fn warn_about_open_links(session: &Session, engine: &SqliteEngine) {
+    let statuses = tokio::time::timeout(session.timer.timeout, engine.list_links()).await;
+    let Ok(Ok(mut statuses)) = statuses else { return };
+    statuses.retain(|status| status.state == LinkState::Open);
+    let amounts = statuses.iter().map(|status| status.link.get_amount());
+    if let Some(total) = amounts.reduce(Amount::saturating_add) {
+        session.console.print_warning(format_args!(
+            "This exit leaves out the {total} in open payment links. `tovana wallet link list` \
+             shows them, and `tovana wallet link exit LINK` withdraws one."
+        ));
+    }
 }
 
 async fn exit_link(
@@ -201,7 +218,7 @@ async fn exit_link(
     let mut report =
         engine.exit_link(link, destination, &on_event).await.map_err(explain_refusal)?;
     report.record.id = link.get_address().to_string();
-    print_payouts(session, &report)?;
+    print_payouts(session, &report, Some(link.get_address()))?;
     match &report.outcome {
         Outcome::Paid => Ok(()),
         Outcome::Open(cause) => {

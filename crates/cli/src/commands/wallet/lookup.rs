@@ -1,9 +1,12 @@
 //! `lookup` and `cancel`, which take a payment's identifier, and work on any device.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use serde_json::{Value, json};
 use tovana_client::api::ErrorCode;
 use tovana_wallet::{
-    Error, Failure, Kind, Outcome, Report, ResumeOptions, Row, SqliteEngine, State, Store as _,
+    Error, Event, Failure, Kind, Outcome, Report, ResumeOptions, Row, SqliteEngine, State,
+    Store as _,
 };
 
 use super::error::{PaymentError, PaymentState, explain_refusal};
@@ -54,7 +57,11 @@ pub async fn cancel_payment(session: &Session, Arguments { id }: Arguments) -> a
     let row_count = stored.as_ref().map_or(0, |record| record.rows.len());
     session.timer.extend_for_rows(row_count);
     let printer = ProgressPrinter::from_row_count(session, row_count)?;
-    let on_event = |event| printer.print_event(event);
+    let waits_for_blocks = AtomicBool::new(spends_coins);
+    let on_event = |event| {
+        waits_for_blocks.fetch_or(matches!(event, Event::Confirmed { .. }), Ordering::Relaxed);
+        printer.print_event(event);
+    };
     let build_error = |cause: &_| {
         PaymentError::from_open(
             &id,
@@ -62,7 +69,15 @@ pub async fn cancel_payment(session: &Session, Arguments { id }: Arguments) -> a
             cause,
         )
     };
-    match session.timer.run_if(!spends_coins, engine.cancel(&id, &on_event)).await {
+    let result = {
+        let mut cancel = Box::pin(engine.cancel(&id, &on_event));
+        match session.timer.run_if(!spends_coins, &mut cancel).await {
+            // It is another device's deposit or base payment.
+            Err(_) if waits_for_blocks.load(Ordering::Relaxed) => Ok(cancel.await),
+            result => result,
+        }
+    };
+    match result {
         // The rows that executed first are waiting for their Payouts.
         Ok(Ok(Report { outcome: Outcome::Open(Error::Pending), record, .. }))
             if stored.is_some() =>

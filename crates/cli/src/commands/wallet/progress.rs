@@ -27,7 +27,7 @@ impl<'a> ProgressPrinter<'a> {
         Ok(Self { console: &session.console, parameters, row_count, stored_id: OnceLock::new() })
     }
 
-    /// Returns the identifier of the payment that this command has stored, if it has.
+    /// Returns the identifier of the payment that this command has begun to store, if it has.
     pub fn get_stored_id(&self) -> Option<String> {
         self.stored_id.get().cloned()
     }
@@ -35,9 +35,10 @@ impl<'a> ProgressPrinter<'a> {
     pub fn print_event(&self, event: Event) {
         let (mut value, required_count) = (json!(event), self.parameters.confirmations);
         let text = match event {
+            Event::Storing { id } => return drop(self.stored_id.set(id)),
             Event::Stored { id } => {
                 value = json!({ "event": "stored", "payment_id": id });
-                format!("Payment       {}", self.stored_id.get_or_init(|| id))
+                format!("Payment       {id}")
             }
             Event::Waiting => {
                 value["event"] = "waiting_for_lock".into();

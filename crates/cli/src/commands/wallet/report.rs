@@ -2,7 +2,7 @@
 
 use anyhow::Context as _;
 use serde_json::{Value, json};
-use tovana_protocol::{Amount, PaymentIdentity};
+use tovana_protocol::{Address, Amount, PaymentIdentity};
 use tovana_wallet::{
     AccountView, Kind, Method, Outcome, Payee, Plan, Proof, Quote, Report, Row, SqliteEngine, State,
 };
@@ -36,7 +36,7 @@ pub async fn print_report(
     context: Context,
 ) -> anyhow::Result<()> {
     match (report.record.get_kind(), &report.outcome) {
-        (Kind::Withdrawal | Kind::Exit, _) => print_payouts(session, &report)?,
+        (Kind::Withdrawal | Kind::Exit, _) => print_payouts(session, &report, None)?,
         (Kind::Transfer, Outcome::Paid) if let Some(link) = engine.get_link(&report.record) => {
             print_paid(
                 session,
@@ -179,7 +179,12 @@ async fn describe_transfer(
     Ok((value, format!("Sent {amount} to {payee}\nId            {id}\nReceipt       {receipt}")))
 }
 
-pub fn print_payouts(session: &Session, report: &Report) -> anyhow::Result<()> {
+/// `link_address` is the account of a link's exit.
+pub fn print_payouts(
+    session: &Session,
+    report: &Report,
+    link_address: Option<Address>,
+) -> anyhow::Result<()> {
     let record_fee = session.get_client()?.get_rules().get_fees().record_fee;
     // The report does not say which rows are new, so any of them may have been printed before.
     let is_repeat = report.paid_count < list_paid_rows(report).count();
@@ -207,6 +212,7 @@ pub fn print_payouts(session: &Session, report: &Report) -> anyhow::Result<()> {
                 TransactionKind::Payout { nonce, connector_key: None },
                 txid,
                 amount,
+                link_address,
             );
         }
         print_paid(session, report, is_repeat, (value, text))?;
@@ -231,6 +237,6 @@ fn print_transaction(session: &Session, report: &Report) -> anyhow::Result<()> {
             )
         }
     };
-    log_transaction(session, kind, txid, amount);
+    log_transaction(session, kind, txid, amount, None);
     print_paid(session, report, report.is_repeat(), (value, text))
 }

@@ -7,10 +7,12 @@ use tovana_protocol::Amount;
 use tovana_protocol::base::OutputKey;
 use tovana_spreadsheet::parse_amount;
 use tovana_wallet::{
-    Kind, Method, Payee, Record, Request, ResumeOptions, SqliteEngine, Store as _, Terms,
+    Kind, Method, Payee, Record, Request, ResumeOptions, Row, SqliteEngine, State, Store as _,
+    Terms,
 };
 
 use super::error::{PaymentError, PaymentState};
+use super::link::warn_about_open_links;
 use super::options::{FileOptions, IdentityOptions, ReferenceOption};
 use super::payment::pay_request;
 use super::receipts::load_newest_receipt;
@@ -83,13 +85,25 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
     if let Some(receipt) = session.console.warn_on_error(receipt).flatten() {
         client.restrict_to_watchers()?.offer_certificate(&receipt.certified_header).await;
     }
-    if amount.is_none() && request.key.is_none() {
-        if force_withdrawals(session, &engine, &arguments).await? {
-            return Ok(());
+    let exit = async {
+        if amount.is_none() && request.key.is_none() {
+            if force_withdrawals(session, &engine, &arguments).await? {
+                return Ok(());
+            }
+            request.allows_equal = true;
         }
-        request.allows_equal = true;
+        pay_request(session, &engine, request, false).await
+    };
+    let warn = async {
+        if amount.is_none() {
+            warn_about_open_links(session, &engine).await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = Box::pin(exit) => result,
+        result = Box::pin(warn) => result,
     }
-    pay_request(session, &engine, request, false).await
 }
 
 /// Posts the unfinished withdrawals. Returns `false` if there is none, or if all stay open: ending
@@ -100,7 +114,9 @@ async fn force_withdrawals(
     arguments: &ExitArguments,
 ) -> anyhow::Result<bool> {
     let mut records = engine.get_store().list_unfinished().await?;
-    records.retain(|record| is_withdrawal(record) && !record.is_cancelling);
+    // A cancellation comes too late for a row that the ledger has debited.
+    let is_debited = |row: &Row| matches!(row.state, State::Executed { .. });
+    records.retain(|it| is_withdrawal(it) && (!it.is_cancelling || it.rows.iter().any(is_debited)));
     let plans = engine.list_untracked(true).await;
     let plans = match plans.context("cannot ask the watchers for unpaid withdrawals") {
         result if records.is_empty() => result?,

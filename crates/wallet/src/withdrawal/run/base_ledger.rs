@@ -134,6 +134,15 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
                 }
                 _ => {}
             }
+        } else if let Some(attempt) = row.state.get_attempt() {
+            // The row's receipt may be for the logged copy of an exit, which has only used a nonce.
+            let read =
+                self.call.transport.find_connector_nonce(attempt.withdrawal.connector.outpoint);
+            if let Some(Ok(Some(nonce))) =
+                self.call.run_within(self.call.get_exit_delay(), read).await
+            {
+                proof.nonce = Some(nonce);
+            }
         }
         self.update_row(index, |row, track| {
             let paid = row.state.get_attempt().map(|it| &it.withdrawal);

@@ -1,0 +1,13 @@
+# A cancelled name paid, or became `open` again
+
+**Found by** a model that did not write the code, on real processes.
+
+**How it showed.** With one operator cut off, `send-base` paid under a name that `cancel` had just reported as failed. And if a funding appeared after the cancellation, every lookup said `open`.
+
+**Cause.** The payer accepted a proof that was up to 5 s old. A marker counted only while the name had no funding, because nothing said which of the two came first.
+
+**Fix.** The marker's record has the imported base height, and [the marker counts if that is below the funding's block](final-key-coin.md#the-rule). The payer reads a state that has imported that block.
+
+**Cost.** Two or more proofs for each named deposit or base payment, and a wait of 10 s without operators. A lookup of an unpaid one reads the side ledger.
+
+**Tests.** `funding_after_a_cancellation_leaves_the_name_failed`, `each_name_pays_base_coins_once_and_has_one_final_state`.
