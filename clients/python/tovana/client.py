@@ -1,7 +1,7 @@
 """Verified reads, which need no keys."""
 
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from os import PathLike
@@ -75,13 +75,22 @@ class PaymentStream:
         return self
 
     def __next__(self) -> Payment:
-        return Payment(**json.loads(self._native.receive_payment(None)))
+        payment = self._take_payment(None)
+        assert payment is not None
+        return payment
 
     def receive_payment(self, timeout_seconds: float) -> Payment | None:
         """Returns `None` after `timeout_seconds`. The stream stays usable, and skips nothing."""
         check_seconds("timeout_seconds", timeout_seconds)
-        fields = json.loads(self._native.receive_payment(timeout_seconds))
-        return None if fields is None else Payment(**fields)
+        return self._take_payment(timeout_seconds)
+
+    def _take_payment(self, timeout_seconds: float | None) -> Payment | None:
+        """The removal comes last, so that a signal handler's exception leaves the payment."""
+        while (fields := json.loads(self._native.peek_payment(timeout_seconds))) is not None:
+            payment = Payment(**fields)
+            if self._native.take_payment(payment.position):
+                return payment
+        return None
 
 
 class Statement:
@@ -90,7 +99,8 @@ class Statement:
     def __init__(self, native: _native.Statement, follows_blocks: bool) -> None:
         self._native = native
         self._follows_blocks = follows_blocks
-        self._page: Iterator[Json] = iter(())
+        self._entries: list[StatementEntry] = []
+        self._page_index = 0
         self.opening_balance = native.get_balance()
         """`None` unless the statement is of one account."""
 
@@ -98,17 +108,19 @@ class Statement:
         return self
 
     def __next__(self) -> StatementEntry:
-        """After a `TovanaError`, the next call continues at the same entry."""
-        while (entry := next(self._page, None)) is None:
-            if self._follows_blocks:
+        """After an exception, the next call continues at the same entry."""
+        while not self._entries:
+            page = json.loads(self._native.read_page(self._page_index))
+            entries = [
+                StatementEntry(it["cursor"], it["timestamp_ms"], **it["change"], **it["cause"])
+                for it in reversed(page or [])
+            ]
+            self._entries, self._page_index = entries, self._page_index + 1
+            if page is None and self._follows_blocks:
                 self._native.wait_for_blocks()
-            page = json.loads(self._native.read_page())
-            if page is None:
+            elif page is None:
                 raise StopIteration
-            self._page = iter(page)
-        return StatementEntry(
-            entry["cursor"], entry["timestamp_ms"], **entry["change"], **entry["cause"]
-        )
+        return self._entries.pop()
 
 
 class Client:
@@ -140,7 +152,7 @@ class Client:
         return self._native.quote_transfer_fee(addresses)
 
     def quote_withdrawal_fee(self, withdrawal_count: int = 1, *, amount: int = 0) -> int:
-        """Returns the payer's fee for each withdrawal of a batch whose mean amount is `amount`."""
+        """Returns all fees of each withdrawal of a batch whose mean amount is `amount`."""
         check_integer("amount", amount)
         check_integer("withdrawal_count", withdrawal_count, 1)
         return self._native.quote_withdrawal_fee(withdrawal_count, amount)

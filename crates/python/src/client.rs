@@ -2,12 +2,13 @@
 
 use std::fmt::Display;
 use std::path::PathBuf;
+use std::pin::Pin;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt as _;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, Peekable};
+use futures::{FutureExt as _, StreamExt as _};
 use pyo3::prelude::*;
 use serde_json::to_string;
 use tokio::sync::{Mutex, oneshot};
@@ -18,9 +19,10 @@ use tovana_wallet::PaymentRequest;
 use tovana_wallet::json::{describe_entry, describe_payment, format_causes};
 
 use crate::error::{Error, Result};
-use crate::runtime::run_task;
+use crate::runtime::{run_task, run_uninterrupted};
 
 const REGISTRY_RETRY_DELAY: Duration = Duration::from_secs(10);
+const TAKE_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[pyclass(frozen, module = "tovana._native")]
 #[derive(Clone)]
@@ -31,13 +33,16 @@ pub struct Client {
 
 #[pyclass(frozen, module = "tovana._native")]
 pub struct PaymentStream {
-    payments: Mutex<BoxStream<'static, std::result::Result<Payment, sdk::ClientError>>>,
+    /// A payment stays in the stream until Python has it, because a signal can discard a call's result.
+    payments: Mutex<Peekable<BoxStream<'static, std::result::Result<Payment, sdk::ClientError>>>>,
     _client: Client,
 }
 
 #[pyclass(frozen, module = "tovana._native")]
 pub struct Statement {
     sdk: Mutex<sdk::Statement>,
+    /// The index and the text of the last page. A signal can discard the result of the call that read it.
+    last_page: Mutex<Option<(u64, String)>>,
     _client: Client,
 }
 
@@ -116,7 +121,11 @@ impl Client {
         amount: u64,
     ) -> Result<u64> {
         let amount = tovana_protocol::Amount(amount);
-        run_task(py, async || Ok(self.sdk.quote_withdrawal_fee(withdrawal_count, amount).await?.0))
+        let fee = run_task(py, async || {
+            Ok(self.sdk.quote_withdrawal_fee(withdrawal_count, amount).await?)
+        })?;
+        // Each withdrawal has a key, whose record the ledger charges for.
+        Ok(fee.saturating_add(self.sdk.get_rules().get_fees().record_fee).0)
     }
 
     fn find_request_payment(&self, py: Python, uri: &str) -> Result<String> {
@@ -126,7 +135,7 @@ impl Client {
 
     fn stream_payments(&self, recipient: &str, after: u64) -> Result<PaymentStream> {
         let payments = self.sdk.stream_payments(parse_argument("recipient", recipient)?, after);
-        Ok(PaymentStream { payments: payments.fuse().boxed().into(), _client: self.clone() })
+        Ok(PaymentStream { payments: payments.boxed().peekable().into(), _client: self.clone() })
     }
 
     fn open_statement(
@@ -142,24 +151,39 @@ impl Client {
         let txid = txid.map(|text| parse_argument("txid", text)).transpose()?;
         let filter = StatementFilter { account, txid, cursor, start_ms, end_ms };
         let statement = run_task(py, async || Ok(self.sdk.open_statement(filter).await?))?;
-        Ok(Statement { sdk: statement.into(), _client: self.clone() })
+        Ok(Statement { sdk: statement.into(), last_page: Mutex::default(), _client: self.clone() })
     }
 }
 
 #[pymethods]
 impl PaymentStream {
-    fn receive_payment(&self, py: Python, timeout_seconds: Option<f64>) -> Result<String> {
+    /// Returns the next payment, and leaves it in the stream.
+    fn peek_payment(&self, py: Python, timeout_seconds: Option<f64>) -> Result<String> {
         let duration = timeout_seconds.map_or(Ok(Duration::MAX), parse_timeout)?;
-        run_task(py, async || {
-            let payment = timeout(duration, async { self.payments.lock().await.next().await });
-            match payment.await {
-                Ok(Some(payment)) => Ok(to_string(&describe_payment(&payment?))?),
-                Ok(None) => {
-                    Err(Error::new("stream_ended", "an earlier error has ended the stream"))
-                }
-                Err(_) => Ok("null".to_owned()),
+        let peek = async {
+            let mut payments = self.payments.lock().await;
+            match Pin::new(&mut *payments).peek().await {
+                Some(Ok(payment)) => Ok(describe_payment(payment).to_string()),
+                _ => Err(match payments.next().await {
+                    Some(Err(error)) => error.into(),
+                    _ => Error::new("stream_ended", "an earlier error has ended the stream"),
+                }),
             }
-        })
+        };
+        run_task(py, async || timeout(duration, peek).await.unwrap_or(Ok("null".to_owned())))
+    }
+
+    /// Removes the payment at `position`. Returns false if another thread has removed it.
+    fn take_payment(&self, py: Python, position: u64) -> bool {
+        let is_match = |it: &std::result::Result<Payment, _>| {
+            it.as_ref().is_ok_and(|it| it.position == position)
+        };
+        let take = async {
+            // A thread that holds the lock for long waits for a later payment.
+            let mut payments = timeout(TAKE_TIMEOUT, self.payments.lock()).await.ok()?;
+            Pin::new(&mut *payments).next_if(is_match).now_or_never()?
+        };
+        run_uninterrupted(py, take).is_some()
     }
 }
 
@@ -173,10 +197,18 @@ impl Statement {
         run_task(py, async || Ok(self.sdk.lock().await.get_next_cursor()))
     }
 
-    fn read_page(&self, py: Python) -> Result<String> {
+    /// `index` counts the calls whose results Python has received.
+    fn read_page(&self, py: Python, index: u64) -> Result<String> {
         run_task(py, async || {
+            let mut last_page = self.last_page.lock().await;
+            if let Some((_, text)) =
+                last_page.as_ref().filter(|(last_index, _)| *last_index == index)
+            {
+                return Ok(text.clone());
+            }
             let page = self.sdk.lock().await.read_page().await?;
-            Ok(to_string(&page.map(|it| Vec::from_iter(it.iter().map(describe_entry))))?)
+            let text = to_string(&page.map(|it| Vec::from_iter(it.iter().map(describe_entry))))?;
+            Ok(last_page.insert((index, text)).1.clone())
         })
     }
 
