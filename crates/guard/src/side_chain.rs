@@ -41,6 +41,11 @@ pub trait SideChain: Send + Sync {
 pub trait SegmentSource: Send + Sync {
     /// Returns a few megabytes of `log` from segment `start` on, or nothing.
     fn read_segments(&self, log: LogId, start: u64) -> BoxFuture<'_, Vec<ProvedSegment>>;
+
+    /// Whether the source is known to lack segment `index` of `log`. A failed read does not show that.
+    fn lacks_segment(&self, log: LogId, index: u64) -> BoxFuture<'_, bool> {
+        Box::pin(async move { self.read_segments(log, index).await.is_empty() })
+    }
 }
 
 /// Who takes part in the bridge, according to one ledger.

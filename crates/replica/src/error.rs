@@ -1,5 +1,6 @@
 //! The errors of the public interface.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use tovana_api::CustodyError;
@@ -7,7 +8,7 @@ use tovana_archive::ArchiveError;
 use tovana_ledger::LedgerError;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{BaseHeight, DecodeError};
-use tovana_state::ColdError;
+use tovana_state::{ColdError, SnapshotError};
 
 /// Why a submitted operation has no receipt.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -106,7 +107,12 @@ impl StoreError {
     /// Whether stored data is damaged or missing, as opposed to a failure of the device.
     pub(crate) fn is_corruption(&self) -> bool {
         match self {
-            Self::Database(error) => tovana_chain::is_corruption(error),
+            Self::Database(error) => match &**error {
+                fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
+                    !may_be_transient(error)
+                }
+                error => tovana_chain::is_corruption(error),
+            },
             Self::Decode(_) | Self::Missing { .. } | Self::LostWrites { .. } => true,
             _ => false,
         }
@@ -116,6 +122,27 @@ impl StoreError {
     /// and a rollback can remove a row during a read.
     pub(crate) fn is_corrupt_table(&self) -> bool {
         matches!(self, Self::Database(_)) && self.is_corruption()
+    }
+}
+
+/// Whether the device or the process failed, so that `error` says nothing about a file's content.
+/// `InvalidInput` is a seek before the start of a truncated file.
+pub(crate) fn may_be_transient(error: &io::Error) -> bool {
+    let is_about_content = matches!(
+        error.kind(),
+        ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput
+    );
+    // The cold store moves a corrupt file aside, so the next start finds it missing.
+    let is_cold_read = error.get_ref().is_some_and(|cause| cause.is::<ColdError>());
+    is_cold_read || (error.raw_os_error().is_some() && !is_about_content)
+}
+
+/// Preserves what [`may_be_transient`] reads.
+pub(crate) fn convert_snapshot_error(error: SnapshotError) -> io::Error {
+    match error {
+        SnapshotError::Io(error) => error,
+        SnapshotError::Cold(error) => error.into(),
+        error => io::Error::other(error),
     }
 }
 

@@ -58,8 +58,27 @@ impl StoredLog {
         archive: &Archive,
         genesis: Arc<Genesis>,
     ) -> Result<Self, StoreError> {
-        let log = Log::open_copy(&data_directory.join(LOG_DIRECTORY_NAME), copy_directory, archive);
-        Ok(Self { log: Arc::new(log?), genesis })
+        Self::open_copy_of(
+            &data_directory.join(LOG_DIRECTORY_NAME),
+            copy_directory,
+            archive,
+            genesis,
+        )
+    }
+
+    /// As [`Self::open_copy`], for a path from [`list_retained_logs`](crate::list_retained_logs).
+    pub fn open_copy_of(
+        log_directory: &Path,
+        copy_directory: &Path,
+        archive: &Archive,
+        genesis: Arc<Genesis>,
+    ) -> Result<Self, StoreError> {
+        Ok(Self { log: Arc::new(Log::open_copy(log_directory, copy_directory, archive)?), genesis })
+    }
+
+    /// Counts the times that a fork or a takeover has shortened this log. Damage does not count.
+    pub fn count_rollbacks(&self) -> Result<u64, StoreError> {
+        self.log.count_rollbacks()
     }
 
     /// Returns the longest log for which the node has signed custody, unless a rollback or a

@@ -16,7 +16,7 @@ use tovana_protocol::SideHeight;
 use tovana_state::ColdError;
 
 use crate::archiving::{archive_history, retry_after_archive_errors, scrub_archive};
-use crate::chain::{Chain, write_snapshots};
+use crate::chain::{Chain, remove_retained_logs, write_snapshots};
 use crate::cold_records::{evict_cold_records, maintain_cold_files};
 use crate::consensus::{Participation, run_operator};
 use crate::execution::preload_settled_ledgers;
@@ -172,6 +172,7 @@ impl Tasks {
             .spawn("statements", retry_after_archive_errors(chain(), statements::build_statements));
         tasks.spawn("log sync", maintenance::sync_log(chain()));
         tasks.spawn("snapshots", write_snapshots(chain()));
+        tasks.spawn("retained logs", remove_retained_logs(chain()));
         tasks.spawn("cold records", evict_cold_records(chain()));
         tasks.spawn("cold files", maintain_cold_files(chain()));
         tasks.spawn("archiver", archive_history(chain()));

@@ -176,7 +176,7 @@ async fn watcher_guards_while_its_replica_hangs_and_then_replaces_it() -> Result
 }
 
 /// Returns the first height from `start` on with a tag that satisfies `predicate`.
-async fn find_tag_height(
+pub async fn find_tag_height(
     network: &Network,
     start: u32,
     predicate: impl Fn(&Tag) -> bool,

@@ -15,6 +15,7 @@
 //! [`sealing`], [`log_audit`] and [`prefix`] decide for services of the node, which need the replica's log.
 
 mod archive;
+pub mod custody_record;
 mod data;
 mod demand;
 mod duty;

@@ -28,8 +28,11 @@ pub struct SealerRecord {
 /// The state of the longest log for which this node has signed custody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CustodyReport {
-    /// The replica does not answer and its files cannot be read, so this node can post no checkpoint.
+    /// The replica does not answer and its files cannot be read, but the guard's
+    /// [record](super::custody_record) has no unsettled log.
     Unavailable,
+    /// The guard has recorded this unsettled log, and the replica's is shorter or cannot be read.
+    Missing(LogId),
     /// Settlement has executed it, or a takeover or a rollback has removed it, or there is none.
     Settled,
     Unsettled {
@@ -60,6 +63,11 @@ pub enum SealDelay {
          not settled; repair the files under data_dir/replica"
     )]
     Replica,
+    #[error(
+        "this node signed custody of a log of {0} segments that has not settled, and the log under \
+         data_dir/replica is shorter or unreadable; restore it, or start a node that has it"
+    )]
+    MissingLog(u64),
 }
 
 pub struct Sealer {
@@ -184,6 +192,10 @@ impl Sealer {
                 let is_abandoned = self.record.abandoned_log == Some(log);
                 is_abandoned.then_some(()).ok_or(SealDelay::Custody(log.segment_count))
             }
+            CustodyReport::Missing(log) => {
+                let is_abandoned = self.record.abandoned_log == Some(log);
+                is_abandoned.then_some(()).ok_or(SealDelay::MissingLog(log.segment_count))
+            }
             // The log is lost unless the files are repaired, and then no wait lets it settle.
             CustodyReport::Unavailable => {
                 self.unavailable_blocks += height.count_blocks_since(previous_height);
@@ -247,6 +259,12 @@ mod tests {
         for actor in [Actor::Watcher(0), Actor::Operator(0)] {
             assert_eq!(find_first_seal(actor, 1_000, report).0, 44_200);
         }
+    }
+
+    #[test]
+    fn missing_log_delays_a_seal_as_long_as_one_that_never_settles() {
+        let report = CustodyReport::Missing(LogId::default());
+        assert_eq!(find_first_seal(Actor::Watcher(0), 1_000, report).0, 44_200);
     }
 
     #[test]

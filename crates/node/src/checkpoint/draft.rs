@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
+use tovana_guard::settlement::custody_record::CustodyRecord;
 use tovana_guard::settlement::log_audit::{LogEnd, weigh_postable_segment};
+use tovana_guard::side_chain::LogId;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::LogPosition;
 use tovana_protocol::base::Checkpoint;
@@ -152,9 +154,15 @@ impl LogQuery for ProveCheckpoint {
 
 impl LogQuery for GetCustodyLog {
     fn read_log(self, log: &StoredLog) -> anyhow::Result<Self::Response> {
-        let Some(statement) = log.get_custody_statement()? else { return Ok(None) };
-        let certified = log.find_last_header(statement.segment_count)?;
-        Ok(certified.map(|certified| LogEnd::from(&certified.header)))
+        // It is read first, so that a concurrent rollback shows in the next answer.
+        let rollback_count = log.count_rollbacks()?;
+        let signed_count = log.get_custody_statement()?.map_or(0, |it| it.segment_count);
+        let LogId { root, segment_count } = self.recorded;
+        let has_recorded = segment_count > signed_count && log.follows_log(root, segment_count)?;
+        let last = log.find_last_header(if has_recorded { segment_count } else { signed_count })?;
+        let (end, epoch) = last.map(|it| (LogEnd::from(&it.header), it.header.epoch)).unzip();
+        let log = end.map(|end| end.log).unwrap_or_default();
+        Ok((CustodyRecord { log, epoch: epoch.unwrap_or(0), rollback_count }, end))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Posts checkpoints of the replica's log, so that it settles before forced progress is near, and so
 //! that operators can front its withdrawals. Where that fails, it posts prefixes, and then the seal.
 
+mod custody;
 pub(crate) mod draft;
 mod duty;
 mod expedited;
@@ -177,8 +178,8 @@ async fn fetch_limit(
 }
 
 async fn fetch_custody_count(context: &Context) -> anyhow::Result<u64> {
-    let custody = context.replica.query_log(GetCustodyLog {}).await?;
-    Ok(custody.map_or(0, |end| end.log.segment_count))
+    let recorded = context.seal_status.custody.get_record().log;
+    Ok(context.replica.query_log(GetCustodyLog { recorded }).await?.0.log.segment_count)
 }
 
 /// Also returns the operators, or none if there is no backlog.

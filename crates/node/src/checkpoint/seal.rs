@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_guard::settlement::SettledView;
+use tovana_guard::settlement::custody_record::SettledEnd;
 use tovana_guard::settlement::log_audit::{LogEnd, LogIncrement, list_increments};
 use tovana_guard::settlement::sealing::{
     CustodyReport, SealDelay, Sealer, SealerRecord, find_due_deadline,
@@ -12,10 +13,11 @@ use tovana_guard::settlement::sealing::{
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::{Seal, Tag};
 use tovana_protocol::{Address, BaseHeight};
-use tovana_settlement::Records;
+use tovana_settlement::LogId;
 use tovana_state::ReadStore;
 use tovana_storage::Table;
 
+use super::custody::{CustodyState, CustodyTracker};
 use super::prefix::{fetch_prefix, is_acceptable, is_demanded};
 use super::takeover::has_admissible_checkpoint;
 use super::{fetch_backlog, fetch_limit};
@@ -33,9 +35,12 @@ pub struct AwaitedSeal {
     pub delay_reason: Option<String>,
 }
 
-/// The result of the last report.
 #[derive(Default)]
-pub(crate) struct SealStatus(Mutex<Option<SealDelay>>);
+pub(crate) struct SealStatus {
+    /// The result of the last report.
+    delay: Mutex<Option<SealDelay>>,
+    pub(super) custody: CustodyTracker,
+}
 
 impl Context {
     pub(crate) fn find_awaited_seal(&self) -> Option<AwaitedSeal> {
@@ -43,20 +48,28 @@ impl Context {
         // A replay passes deadlines that are long over.
         let deadline = find_due_deadline(&view.records, &self.genesis.parameters)
             .filter(|_| !self.is_settlement_behind(&view))?;
-        let delay_reason = self.seal_status.0.lock().map(|delay| delay.to_string());
+        let delay_reason = self.seal_status.delay.lock().map(|delay| delay.to_string());
         Some(AwaitedSeal { deadline, delay_reason })
     }
 }
 
 /// It runs in every era, so that an upgrade does not restart the node's uptime.
 pub(super) async fn post_seals(context: Context) -> anyhow::Result<()> {
+    context.seal_status.custody.load_record(&context)?;
+    tokio::select! {
+        never = context.seal_status.custody.store_records(&context) => never,
+        result = run_sealer(&context) => result,
+    }
+}
+
+async fn run_sealer(context: &Context) -> anyhow::Result<()> {
     context.base.wait_until_synced().await;
     let record = block_in_place(|| context.database.get(RECORD, &()))?;
     let (address, tip) = (context.keys.get_address(), context.base.get_tip_height());
     let sealer = Mutex::new(Sealer::new(address, record, tip));
     tokio::select! {
-        never = track_uptime(&context, &sealer) => never,
-        result = follow_settlement(&context, &sealer) => result,
+        never = track_uptime(context, &sealer) => never,
+        result = follow_settlement(context, &sealer) => result,
     }
 }
 
@@ -96,10 +109,6 @@ async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow:
         let mut result = Ok(None);
         if sealer.lock().process_schedule(&view.records, parameters) && posted.is_none() {
             let report = fetch_report(context, &view, &mut true_increments).await;
-            let report = report.unwrap_or_else(|error| {
-                tracing::debug!("cannot read the log in custody: {error:#}");
-                CustodyReport::Unavailable
-            });
             let mut sealer = sealer.lock();
             let previous = sealer.get_record();
             result = sealer.process_report(&view.records, parameters, report);
@@ -113,7 +122,7 @@ async fn follow_settlement(context: &Context, sealer: &Mutex<Sealer>) -> anyhow:
         if let Ok(Some(sealed_height)) = result {
             posted = Some((sealed_height, post_seal(context, &view, sealed_height)));
         }
-        *context.seal_status.0.lock() = result.err();
+        *context.seal_status.delay.lock() = result.err();
         drop(view);
         views.changed().await?;
     }
@@ -143,12 +152,12 @@ fn post_seal(context: &Context, view: &SettledView, sealed_height: BaseHeight) -
 }
 
 /// Reads the log in custody from the replica, or else from a copy of its files.
-async fn fetch_custody_log(context: &Context) -> anyhow::Result<Option<LogEnd>> {
-    if let Ok(custody) = context.replica.call(&GetCustodyLog {}).await {
-        return Ok(custody);
+async fn fetch_custody_state(context: &Context) -> anyhow::Result<CustodyState> {
+    context.update_retained_copy().await?;
+    if context.replica.call(&GetCustodyLog { recorded: LogId::default() }).await.is_err() {
+        context.update_log_copy().await?;
     }
-    context.update_log_copy().await?;
-    context.replica.query_log(GetCustodyLog {}).await
+    context.seal_status.custody.update_record(context).await
 }
 
 /// `true_increments` has those that earlier reports have checked, so that each is read only once.
@@ -156,16 +165,37 @@ async fn fetch_report(
     context: &Context,
     view: &SettledView,
     true_increments: &mut Vec<LogIncrement>,
-) -> anyhow::Result<CustodyReport> {
-    let is_unsettled =
-        |end: &LogEnd| end.log.segment_count > view.records.count_executed_segments();
-    let Some(custody) = fetch_custody_log(context).await?.filter(is_unsettled) else {
-        return Ok(CustodyReport::Settled);
+) -> CustodyReport {
+    let state = fetch_custody_state(context).await;
+    let state = state.inspect_err(|error| tracing::warn!("cannot read the custody log: {error:#}"));
+    let record = context.seal_status.custody.get_record();
+    let is_unsettled = record.is_unsettled(SettledEnd::from_records(&view.records));
+    let audit = async |custody: LogEnd| {
+        let increments = list_increments(&view.records, custody);
+        Ok(has_false_increment(context, increments, true_increments).await?
+            || is_own_header_refused(context, view, custody.log.segment_count).await?)
     };
-    let increments = list_increments(&view.records, custody);
-    let has_fault_proof = has_false_increment(context, increments, true_increments).await?
-        || is_own_header_refused(context, view, custody.log.segment_count).await?;
-    Ok(CustodyReport::Unsettled { log: custody.log, has_fault_proof })
+    build_report(state.ok(), is_unsettled.then_some(record.log), audit).await
+}
+
+/// `state` is `None` if the log cannot be read. `audit` returns whether a quorum is provably faulty.
+async fn build_report(
+    state: Option<CustodyState>,
+    unsettled_log: Option<LogId>,
+    audit: impl AsyncFnOnce(LogEnd) -> anyhow::Result<bool>,
+) -> CustodyReport {
+    match (state, unsettled_log) {
+        (None, None) => CustodyReport::Unavailable,
+        (Some(_), None) => CustodyReport::Settled,
+        (Some(CustodyState::Complete(Some(end))), Some(_)) => {
+            let has_fault_proof = audit(end).await.unwrap_or_else(|error| {
+                tracing::warn!("cannot audit the custody log: {error:#}");
+                false
+            });
+            CustodyReport::Unsettled { log: end.log, has_fault_proof }
+        }
+        (_, Some(log)) => CustodyReport::Missing(log),
+    }
 }
 
 async fn has_false_increment(
@@ -203,4 +233,23 @@ async fn is_own_header_refused(
     let Some(demanded) = longer.filter(is_demanded) else { return Ok(false) };
     let prefix = fetch_prefix(context, &(demanded, custody_count)).await?;
     Ok(prefix.is_some_and(|prefix| !is_acceptable(view, &prefix)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn no_error_ends_the_wait_for_an_unsettled_log() {
+        let log = LogId { segment_count: 5, ..LogId::default() };
+        let fail_audit = async |_| anyhow::bail!("the replica process is not answering");
+        let unsettled = CustodyReport::Unsettled { log, has_fault_proof: false };
+        for (state, expected) in [
+            (Some(CustodyState::Complete(Some(LogEnd { log, weight: 0 }))), unsettled),
+            (Some(CustodyState::Shorter), CustodyReport::Missing(log)),
+            (None, CustodyReport::Missing(log)),
+        ] {
+            assert_eq!(build_report(state, Some(log), fail_audit).await, expected);
+        }
+    }
 }

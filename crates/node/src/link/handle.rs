@@ -39,6 +39,8 @@ struct State {
     head: Arc<LedgerSummary>,
     vaults: Arc<HeadVaults>,
     log_copy: Option<StoredLog>,
+    /// Of the longest log that the replica has given up, with its segment count.
+    retained_copy: Option<(StoredLog, u64)>,
 }
 
 impl ReplicaHandle {
@@ -77,8 +79,14 @@ impl ReplicaHandle {
         client.context("the replica process is not answering")?.call(request).await
     }
 
-    /// If the replica process does not answer, reads the copy of its log, if there is one.
+    /// If the replica process does not answer, reads the copy of its log, if there is one. A retained
+    /// log that is longer takes precedence over both.
     pub(crate) async fn query_log<Q: LogQuery>(&self, query: Q) -> anyhow::Result<Q::Response> {
+        if let Some((copy, segment_count)) = self.get_retained_copy()
+            && segment_count > self.count_own_segments().await?
+        {
+            return spawn_blocking(move || query.read_log(&copy)).await?;
+        }
         let error = match self.call(&query).await {
             Ok(response) => return Ok(response),
             Err(error) => error,
@@ -94,6 +102,11 @@ impl ReplicaHandle {
 
     /// Returns the length of the log that [`Self::query_log`] reads.
     pub(crate) async fn count_log_segments(&self) -> anyhow::Result<u64> {
+        let retained_count = self.get_retained_copy().map_or(0, |(_, count)| count);
+        Ok(self.count_own_segments().await?.max(retained_count))
+    }
+
+    async fn count_own_segments(&self) -> anyhow::Result<u64> {
         let reported_count = self.get_status().log.segment_count;
         let Some(copy) = self.get_log_copy() else { return Ok(reported_count) };
         let head = spawn_blocking(move || copy.get_head()).await??;
@@ -102,6 +115,39 @@ impl ReplicaHandle {
 
     fn get_log_copy(&self) -> Option<StoredLog> {
         self.0.borrow().log_copy.clone()
+    }
+
+    fn get_retained_copy(&self) -> Option<(StoredLog, u64)> {
+        self.0.borrow().retained_copy.clone()
+    }
+
+    pub(super) fn replace_retained_copy(
+        &self,
+        mut copy: Option<(StoredLog, u64)>,
+    ) -> Option<(StoredLog, u64)> {
+        self.0.send_modify(|state| std::mem::swap(&mut state.retained_copy, &mut copy));
+        copy
+    }
+
+    /// Fails if neither the replica nor the copy of its log can be read.
+    async fn try_read_segments(
+        &self,
+        log: LogId,
+        start: u64,
+    ) -> anyhow::Result<Vec<ProvedSegment>> {
+        let read_copy = async |copy: StoredLog| {
+            anyhow::Ok(copy.read_segments(log.root, log.segment_count, start).await?)
+        };
+        if let Some((copy, _)) = self.get_retained_copy()
+            && let Ok(segments) = read_copy(copy).await
+            && !segments.is_empty()
+        {
+            return Ok(segments);
+        }
+        match (self.call(&ReadSegments { log, start }).await, self.get_log_copy()) {
+            (Err(_), Some(copy)) => read_copy(copy).await,
+            (result, _) => result,
+        }
     }
 
     pub(super) fn replace_log_copy(&self, mut copy: Option<StoredLog>) -> Option<StoredLog> {
@@ -208,15 +254,21 @@ impl SideChain for ReplicaHandle {
 
 impl SegmentSource for ReplicaHandle {
     fn read_segments(&self, log: LogId, start: u64) -> BoxFuture<'_, Vec<ProvedSegment>> {
-        async move {
-            let result = self.call(&ReadSegments { log, start }).await;
-            match (result, self.get_log_copy()) {
-                (Err(_), Some(copy)) => {
-                    copy.read_segments(log.root, log.segment_count, start).await.unwrap_or_default()
-                }
-                (result, _) => result.unwrap_or_default(),
-            }
-        }
-        .boxed()
+        self.try_read_segments(log, start).map(Result::unwrap_or_default).boxed()
+    }
+
+    fn lacks_segment(&self, log: LogId, index: u64) -> BoxFuture<'_, bool> {
+        let is_empty = |segments: Vec<_>| segments.is_empty();
+        self.try_read_segments(log, index).map(move |result| result.is_ok_and(is_empty)).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_failed_call_does_not_show_that_the_replica_lacks_a_segment() {
+        assert!(!ReplicaHandle::default().lacks_segment(LogId::default(), 0).await);
     }
 }

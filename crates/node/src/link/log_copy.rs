@@ -2,23 +2,31 @@
 //!
 //! A block can crash or hang every replica that executes it. The blocks before it have receipts, so
 //! the guard checkpoints and posts them from a copy of the replica's files, and only then seals.
+//! It does the same with a log that the replica has retained because it cannot execute it.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tovana_archive::Archive;
 use tovana_chain::remove_directory;
 use tovana_guard::side_chain::SideChain as _;
-use tovana_replica::StoredLog;
+use tovana_protocol::Genesis;
+use tovana_replica::{CertifiedLog as _, StoredLog, list_retained_logs};
 use tovana_transport::link::LinkRequest;
 
 use crate::Context;
 use crate::replica_process::get_replica_directory;
 
 const DIRECTORY_NAME: &str = "log-copy";
+const RETAINED_DIRECTORY_NAME: &str = "retained-log-copies";
+/// A retained log that cannot be opened is tried again after this time, since a read may have failed.
+const RETAINED_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// A shorter outage of the replica, such as a restart, needs no copy.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A replica that keeps crashing may still extend its log. A seal follows the last custody by 20 hours.
@@ -36,6 +44,10 @@ pub(crate) struct LogCopier {
     archive: Archive,
     /// When the current copy was taken. Its lock is held while `copy_directory` changes.
     copy_time: Mutex<Option<Instant>>,
+    retained_directory: PathBuf,
+    /// The retained logs that were last copied, and when to try again if one of them failed. Its lock
+    /// is held while `retained_directory` changes.
+    retained_sources: Mutex<Option<(Vec<PathBuf>, Option<Instant>)>>,
 }
 
 impl LogCopier {
@@ -45,7 +57,37 @@ impl LogCopier {
             copy_directory: data_directory.join(DIRECTORY_NAME),
             archive,
             copy_time: Mutex::default(),
+            retained_directory: data_directory.join(RETAINED_DIRECTORY_NAME),
+            retained_sources: Mutex::default(),
         }
+    }
+
+    /// Returns the longest of `sources` with its segment count, and whether all could be opened.
+    fn open_retained_copies(
+        &self,
+        sources: &[PathBuf],
+        genesis: &Arc<Genesis>,
+    ) -> anyhow::Result<(Option<(StoredLog, u64)>, bool)> {
+        remove_directory(&self.retained_directory)?;
+        let mut is_complete = true;
+        let open_copy = |(index, source): (usize, &PathBuf)| {
+            let directory = self.retained_directory.join(index.to_string());
+            let open = || {
+                std::fs::create_dir_all(&self.retained_directory)?;
+                let log =
+                    StoredLog::open_copy_of(source, &directory, &self.archive, genesis.clone())?;
+                let segment_count = log.get_head()?.map_or(0, |head| head.header.segment_count);
+                anyhow::Ok((log, segment_count))
+            };
+            // The library panics on some corrupt files.
+            let result = catch_unwind(AssertUnwindSafe(open)).unwrap_or(Err(anyhow!("panic")));
+            is_complete &= result.is_ok();
+            result
+                .inspect_err(|error| tracing::warn!(?source, %error, "cannot read a retained log"))
+                .ok()
+        };
+        let longest = sources.iter().enumerate().filter_map(open_copy).max_by_key(|copy| copy.1);
+        Ok((longest, is_complete))
     }
 }
 
@@ -67,6 +109,35 @@ impl Context {
         self.replica.replace_log_copy(Some(copy.await??));
         *copy_time = Some(Instant::now());
         tracing::warn!("the replica does not answer, so the guard reads a copy of its log");
+        Ok(())
+    }
+
+    /// Keeps a copy of the longest retained log open, until the replica has caught up with a quorum.
+    pub(crate) async fn update_retained_copy(&self) -> anyhow::Result<()> {
+        let mut known = self.log_copier.retained_sources.lock().await;
+        let copier = self.log_copier.clone();
+        let sources = match self.replica.get_status().is_synced {
+            true => Vec::new(),
+            false => {
+                spawn_blocking(move || list_retained_logs(&copier.replica_directory)).await??
+            }
+        };
+        if known.as_ref().is_some_and(|(known_sources, retry_time)| {
+            *known_sources == sources && retry_time.is_none_or(|time| time > Instant::now())
+        }) {
+            return Ok(());
+        }
+        *known = None;
+        let (copier, genesis, paths) =
+            (self.log_copier.clone(), self.genesis.clone(), sources.clone());
+        let previous = self.replica.replace_retained_copy(None);
+        let open = spawn_blocking(move || {
+            drop(previous);
+            copier.open_retained_copies(&paths, &genesis)
+        });
+        let (copy, is_complete) = open.await??;
+        self.replica.replace_retained_copy(copy);
+        *known = Some((sources, (!is_complete).then(|| Instant::now() + RETAINED_RETRY_INTERVAL)));
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use tovana_api::{ApiError, Network};
 use tovana_guard::payout::FrontingOffer;
 use tovana_guard::repayment::DrainPlan;
 use tovana_guard::settlement::ProvedSegment;
+use tovana_guard::settlement::custody_record::CustodyRecord;
 use tovana_guard::settlement::log_audit::{LogEnd, LogIncrement};
 use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId};
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
@@ -74,7 +75,8 @@ define_requests! {
     ProveCheckpoint {
         start: LogPosition, limit: CheckpointLimit, poster_key: OutputKey, rules: Rules
     } -> Option<Checkpoint>;
-    GetCustodyLog {} -> Option<LogEnd>, timeout_seconds: 5;
+    /// `recorded` is the guard's record. It counts as signed if the replica's log has it as a prefix.
+    GetCustodyLog { recorded: LogId } -> (CustodyRecord, Option<LogEnd>), timeout_seconds: 5;
     /// Is false if the replica's log has other roots or another weight. It reads the segments.
     CheckIncrement { increment: LogIncrement } -> bool, timeout_seconds: 600;
     /// Returns the evidence of each view, with the operators that it would slash.

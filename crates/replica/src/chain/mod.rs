@@ -24,6 +24,7 @@ use tovana_protocol::{
 use tovana_state::Tree;
 
 use self::recovery::recover_state;
+pub use self::recovery::remove_retained_logs;
 use self::snapshots::Snapshots;
 pub use self::snapshots::write_snapshots;
 use crate::archiving::ArchiveStatus;
@@ -167,7 +168,7 @@ impl Chain {
             equivocations: EquivocationLog::open(
                 config.data_directory.join("equivocations"),
                 network_id,
-            ),
+            )?,
             indexed_count: watch::Sender::new(index.access(Index::get_segment_count)?),
             index_backlog_end: segment_count.into(),
             lacks_headers: watch::Sender::default(),
@@ -194,7 +195,7 @@ impl Chain {
             proposal_feed: ProposalFeed::new(config.identity_key.get_address()),
             custody_signer: Signer::new(config.identity_key.clone()),
             custody_collector: Collector::default(),
-            proposals: ProposalPool::open(config.data_directory.join("proposals")),
+            proposals: ProposalPool::open(config.data_directory.join("proposals"))?,
             commit_lock: Mutex::default(),
         };
         // Recovery may have shortened the log.

@@ -4,21 +4,24 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tovana_protocol::SideHeight;
 use tovana_state::ColdStore;
 
 use super::snapshots::Snapshots;
 use super::{Chain, StateLoader, get_next_epoch};
+use crate::error::may_be_transient;
 use crate::execution::{ChainState, Executor, LogState};
 use crate::receipts::MAX_INDEX_LAG_SEGMENTS;
-use crate::runtime::Instant;
+use crate::runtime::{self, Instant};
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
-use crate::store::{HeaderRecord, Log, TakeoverStart};
+use crate::store::{HeaderRecord, Log, TakeoverStart, TruncationCause};
 use crate::{StoreError, View, run_blocking};
 
 const SEGMENTS_PER_REPLAY: u64 = 256;
+const SETTLEMENT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Chain {
     /// Returns to the last block that is known to have settled. No task may be running.
@@ -34,7 +37,7 @@ impl Chain {
         self.run_write(move |chain| {
             // What derives from the fork goes first, so that a crash leaves none of it behind.
             chain.replace_index()?;
-            chain.log.truncate(head.as_ref())?;
+            chain.log.truncate(head.as_ref(), TruncationCause::Rollback)?;
             chain.replace_head(head, state)?;
             chain.metrics.rollbacks.inc();
             Ok(())
@@ -103,8 +106,30 @@ impl Chain {
     }
 }
 
+/// Deletes the retained logs once a block from after this start has settled, and the log has no gap.
+/// Each of their blocks is then in the log, or can never settle. Returns only if the disk fails.
+pub async fn remove_retained_logs(chain: Arc<Chain>) -> StoreError {
+    let remove = async {
+        if !chain.run_write(|chain| chain.log.has_retained_logs()).await? {
+            return Ok(());
+        }
+        let old_count =
+            chain.wait_for_view(|view| chain.is_recent(view)).await.header.segment_count;
+        chain.log.wait_for_extent(|extent| extent.gap.is_none()).await;
+        while chain.run_write(|chain| chain.log.get_settled_count()).await? <= old_count {
+            runtime::sleep(SETTLEMENT_POLL_INTERVAL).await;
+        }
+        chain.run_write(|chain| chain.log.remove_retained_logs()).await
+    };
+    match remove.await {
+        Ok(()) => std::future::pending().await,
+        Err(error) => error,
+    }
+}
+
 /// Returns the state at the head. Without a snapshot, the log cannot be replayed across a gap or a
-/// past resumption. It then ends there, and peers supply the rest again.
+/// past resumption. It then ends there, and a copy of it is retained until peers have supplied
+/// the rest again.
 pub(super) async fn recover_state(
     executor: &Arc<Executor>,
     log: &Arc<Log>,
@@ -130,7 +155,9 @@ pub(super) async fn recover_state(
             }
         };
         tracing::warn!(segment_count, "dropping the part of the log that cannot be replayed");
-        log.truncate(log.find_truncation_head(segment_count, SideHeight(u64::MAX))?.as_ref())?;
+        log.retain_copy()?;
+        let head = log.find_truncation_head(segment_count, SideHeight(u64::MAX))?;
+        log.truncate(head.as_ref(), TruncationCause::Damage)?;
     }
 }
 
@@ -175,7 +202,7 @@ fn has_logged_byte_count(log: &Log, state: &LogState) -> Result<bool, StoreError
     Ok(header.is_none_or(|header| header.byte_count == state.byte_count))
 }
 
-/// A snapshot only saves time. One that is ahead of the log is deleted, since it may be of a fork.
+/// A snapshot that is ahead of the log is deleted, since it may be of a fork.
 fn load_snapshot(
     path: &Path,
     cold_store: &ColdStore,
@@ -191,7 +218,8 @@ fn load_snapshot(
             path.parent().map(|parent| std::fs::File::open(parent)?.sync_all()).transpose()?;
         }
         Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(error) => tracing::warn!(%error, "ignoring an unreadable snapshot"),
+        Err(error) if may_be_transient(&error) => return Err(error),
+        Err(error) => tracing::warn!(%error, "ignoring a corrupt snapshot"),
     }
     Ok(None)
 }

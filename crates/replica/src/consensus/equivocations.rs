@@ -20,6 +20,7 @@ use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::Scheme;
 use super::activity::Activity;
+use crate::error::may_be_transient;
 
 type Notarize = types::Notarize<Scheme, sha256::Digest>;
 type Finalize = types::Finalize<Scheme, sha256::Digest>;
@@ -41,22 +42,23 @@ pub struct EquivocationLog {
 }
 
 impl EquivocationLog {
-    pub fn open(path: PathBuf, network_id: NetworkId) -> Arc<Self> {
+    pub fn open(path: PathBuf, network_id: NetworkId) -> io::Result<Arc<Self>> {
         let decode_file = |bytes: Vec<u8>| decode(&bytes).map_err(io::Error::other);
         let entries = match std::fs::read(&path).and_then(decode_file) {
             Ok((FormatVersion::V1, entries)) => entries,
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            Err(error) if may_be_transient(&error) => return Err(error),
             Err(error) => {
-                tracing::warn!(%error, "ignoring the unreadable file of equivocations");
+                tracing::warn!(%error, "ignoring the corrupt file of equivocations");
                 Vec::new()
             }
         };
-        Arc::new(Self {
+        Ok(Arc::new(Self {
             network_id,
             recent: Mutex::default(),
             entries: Mutex::new(entries),
             path: path.into(),
-        })
+        }))
     }
 
     pub fn list_entries(&self) -> Vec<Equivocation> {
@@ -195,7 +197,8 @@ mod tests {
             Activity::NullifyFinalize(types::NullifyFinalize::new(nullify, sign_finalize(4))),
         ] {
             let directory = tempfile::tempdir().unwrap();
-            let open_log = || EquivocationLog::open(directory.path().join("log"), network_id);
+            let open_log =
+                || EquivocationLog::open(directory.path().join("log"), network_id).unwrap();
             let (log, committee) = (open_log(), Committee::from_iter([key.get_address()]));
             let equivocation = to_equivocation(&activity, &committee).unwrap();
             assert!(log.insert(Equivocation { view: 301, ..equivocation.clone() }).is_none());
@@ -209,7 +212,7 @@ mod tests {
     fn reports_slash_all_who_equivocate_in_one_view_whatever_they_did_before() {
         let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 40, 1);
         let (directory, network_id) = (tempfile::tempdir().unwrap(), network.config.network_id);
-        let log = EquivocationLog::open(directory.path().join("log"), network_id);
+        let log = EquivocationLog::open(directory.path().join("log"), network_id).unwrap();
         let finalize = Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO });
         for (view, operator_count, expected) in [(1, 13, 0), (2, 13, 0), (3, 35, 35)] {
             for key in (0..operator_count).map(|index| Actor::Operator(index).derive_key()) {

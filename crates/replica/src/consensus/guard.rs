@@ -5,7 +5,7 @@
 //! [`MARGIN_TERMS`] terms beyond that, so it follows without voting until a later view is final,
 //! and starts its engine from there.
 //!
-//! If the chain stalls meanwhile, it probably needs this operator, as after a restart of the whole
+//! If a quorum shows that the chain has stalled, it probably needs this operator, as after a restart of the whole
 //! cluster. The operator then resumes from its journal, unless a peer shows it a vote of its own
 //! that the journal lacks. Peers that lie, or that restarted too, can hide a lost vote. So an
 //! operator that lost its journal counts among the tolerated faults until it has caught up.
@@ -19,6 +19,11 @@ use commonware_consensus::types::View as ConsensusView;
 use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_parallel::Sequential;
+use futures::TryStreamExt as _;
+use futures::future::join_all;
+use itertools::Itertools as _;
+use tovana_protocol::{Address, CertifiedHeader};
+use tovana_signatures::verify_certificates;
 
 use super::activity::{Certificate, Vote};
 use super::convert::to_finalization;
@@ -26,6 +31,7 @@ use super::journal::JournalEntry;
 use super::session::TERM_LENGTH;
 use super::{Operator, Participation, Scheme};
 use crate::View;
+use crate::proposals::CERTIFICATES_PATH;
 use crate::runtime::{self, Instant};
 
 /// One term for a certificate that the quorum voted for but has not seen, one for the term that
@@ -83,6 +89,7 @@ pub async fn wait_until_safe(
 
     let journal_view = journal.iter().map(Viewable::view).max().unwrap_or_default();
     let mut progress = (get_final_view(operator), Instant::now());
+    let (mut highest_view, mut peer_final_view) = (evidence.highest_view, 0);
     while progress.0 <= safe_view {
         runtime::sleep(POLL_INTERVAL).await;
         let final_view = get_final_view(operator);
@@ -92,6 +99,18 @@ pub async fn wait_until_safe(
             progress = (final_view, Instant::now());
         } else if progress.1.elapsed() >= timeout {
             let latest = collect_evidence(operator, view, scheme).await;
+            // This operator's head also stands still while it downloads a snapshot. New views alone
+            // show no progress, because faulty operators may vote only to skip them.
+            if latest.highest_view > highest_view {
+                let known_view = peer_final_view.max(final_view);
+                let reported_view = fetch_final_view(operator, view).await;
+                if reported_view.is_none_or(|reported| reported > known_view) {
+                    highest_view = latest.highest_view;
+                    peer_final_view = reported_view.unwrap_or(known_view);
+                    progress.1 = Instant::now();
+                    continue;
+                }
+            }
             if [&evidence, &latest].iter().all(|each| each.is_known_to(journal, final_view)) {
                 tracing::info!(%journal_view, "the chain is stalled; resuming from the journal");
                 return;
@@ -105,6 +124,29 @@ pub async fn wait_until_safe(
 
 fn get_final_view(operator: &Operator) -> u64 {
     operator.chain.get_view().get_head_in_epoch().map_or(0, |head| head.certificate.view)
+}
+
+/// Returns the highest view that another operator proves final, or `None` if no quorum answers.
+async fn fetch_final_view(operator: &Operator, view: &View) -> Option<u64> {
+    let fetch_head = async |address: &Address| {
+        let subscription = operator.peers.subscribe_to_latest(*address, CERTIFICATES_PATH);
+        let heads = runtime::timeout(MAX_REPORT_TIMEOUT, subscription).await.ok()?.ok()?;
+        // A node with no final block sends nothing.
+        let head = runtime::timeout(FIRST_REPORT_TIMEOUT, Box::pin(heads).try_next()).await;
+        head.unwrap_or(Ok(None::<CertifiedHeader>)).ok()
+    };
+    let others = view.committee.get_operators().iter().filter(|it| **it != operator.address);
+    let requests = Vec::from_iter(others.map(fetch_head));
+    let answers = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+    if answers.len() + 1 < view.committee.get_quorum() {
+        return None;
+    }
+    let heads = answers.iter().flatten().filter(|head| head.header.epoch == view.epoch);
+    let is_valid = |head: &&CertifiedHeader| {
+        verify_certificates([*head], &operator.chain.network_id, &view.committee).is_ok()
+    };
+    let newest = heads.sorted_by_key(|head| head.certificate.view).rfind(is_valid);
+    Some(newest.map_or(0, |head| head.certificate.view))
 }
 
 async fn collect_evidence(operator: &Operator, view: &View, scheme: &Scheme) -> Evidence {

@@ -22,6 +22,7 @@ use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::{ChainState, Execution, Executor, OnViolation, load_accounts};
 use crate::chain::Chain;
+use crate::error::{convert_snapshot_error, may_be_transient};
 use crate::segment::{CheckedSegment, HashedSegment};
 use crate::{SettledLedger, StoreError, View, run_blocking, runtime};
 
@@ -190,15 +191,16 @@ async fn read_settled_ledger(
     height: BaseHeight,
     source: Result<Arc<SetOnce<SettledLedger>>, StoreError>,
 ) -> Result<Tree, StoreError> {
-    match File::open(&path) {
-        Ok(file) => match run_blocking(move || related.read_related_snapshot(BufReader::new(file)))
-            .await
-        {
-            Ok(tree) => return Ok(tree),
-            Err(error) => tracing::warn!(%height, %error, "ignoring an unreadable settled state"),
-        },
+    let source_path = path.clone();
+    let read_copy = move || {
+        let reader = BufReader::new(File::open(source_path)?);
+        related.read_related_snapshot(reader).map_err(convert_snapshot_error)
+    };
+    match run_blocking(read_copy).await {
+        Ok(tree) => return Ok(tree),
+        Err(error) if may_be_transient(&error) => return Err(error.into()),
         Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(error) => return Err(error.into()),
+        Err(error) => tracing::warn!(%height, %error, "ignoring a corrupt settled state"),
     }
     let tree = source?.wait().await(height).await;
     run_blocking(move || {

@@ -15,6 +15,7 @@ use tovana_storage::{FileAccess, write_file_atomically};
 use tovana_transport::decode_prefix;
 
 use super::{MAX_FRAME_BYTES, Preface, Proposal, build_coding};
+use crate::error::may_be_transient;
 use crate::segment::{CheckedSegment, HashedSegment};
 use crate::store::{Commit, HeaderRecord};
 
@@ -61,7 +62,7 @@ impl RebuiltProposal {
 }
 
 impl ProposalPool {
-    pub fn open(path: PathBuf) -> Self {
+    pub fn open(path: PathBuf) -> io::Result<Self> {
         let (entries, checked, commit_lock, verification_lock) = Default::default();
         let pool = Self { path, entries, checked, commit_lock, verification_lock };
         let decode_file = |bytes: Vec<u8>| {
@@ -74,9 +75,10 @@ impl ProposalPool {
                 }
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => tracing::warn!(%error, "ignoring the unreadable file of proposals"),
+            Err(error) if may_be_transient(&error) => return Err(error),
+            Err(error) => tracing::warn!(%error, "ignoring the corrupt file of proposals"),
         }
-        pool
+        Ok(pool)
     }
 
     /// Returns the frame's preface, or `None` if the frame is malformed.
@@ -225,7 +227,7 @@ mod tests {
         let certified = CertifiedHeader { header, certificate };
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for (operator_count, fault_count) in [(40, 13), (4, 1), (3, 0)] {
-            let pool = ProposalPool::open(PathBuf::new());
+            let pool = ProposalPool::open(PathBuf::new()).unwrap();
             let committee: Committee =
                 (0..operator_count).map(|byte| Address([byte; 32])).collect();
             let (operators, network_id) = (committee.get_operators(), NetworkId([0; 32]));

@@ -1,6 +1,5 @@
 //! Owns the [`Index`], and replaces it when it is damaged or describes another log.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -9,7 +8,7 @@ use tokio::sync::watch;
 use tovana_archive::Archive;
 use tovana_chain::remove_directory;
 
-use super::{Index, Log};
+use super::{Index, Log, open_unless_damaged};
 use crate::StoreError;
 
 pub struct IndexHandle {
@@ -28,12 +27,11 @@ impl IndexHandle {
     pub fn open(directory: PathBuf, archive: Archive, log: &Log) -> Result<Self, StoreError> {
         let open =
             || Index::open(&directory, &archive).and_then(|it| it.check_cursors(log).map(|()| it));
-        // The library panics on some corrupt files.
-        let index = match catch_unwind(AssertUnwindSafe(open)) {
-            Ok(Ok(index)) => index,
-            result => {
-                let error = result.ok().and_then(Result::err).map(|error| error.to_string());
-                tracing::warn!(error, "rebuilding the history index");
+        // The log can replace the index, so a lasting failure of any kind counts as damage.
+        let index = match open_unless_damaged(open, |_| true)? {
+            Some(index) => index,
+            None => {
+                tracing::warn!("rebuilding the history index");
                 remove_directory(&directory)?;
                 Index::open(&directory, &archive)?
             }

@@ -4,7 +4,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,7 +13,6 @@ use parking_lot::RwLock;
 use tokio::sync::{SetOnce, watch};
 use tovana_api::{CommitteeChange, CustodyStatement};
 use tovana_archive::{Archive, ChunkTree};
-use tovana_chain::remove_directory;
 use tovana_protocol::{
     BaseHeight, CertifiedHeader, Committee, Digest, Segment, SideHeight, StateCommitment, encode,
     merkle,
@@ -24,7 +22,8 @@ use tovana_storage::{FileAccess, write_file_atomically};
 use super::archived_log::list_archived_headers;
 use super::continuity::{Continuity, MARKER_PREFIX};
 use super::copy::copy_database;
-use super::{build_keyspace_options, decode_entry, open_database, read_value};
+use super::retained::choose_retained_path;
+use super::{build_keyspace_options, decode_entry, open_database, open_unless_damaged, read_value};
 use crate::execution::LogState;
 use crate::segment::HashedSegment;
 use crate::{AuditCursor, StoreError};
@@ -37,6 +36,7 @@ const CUSTODY_KEY: &[u8] = b"custody";
 const SETTLED_KEY: &[u8] = b"settled";
 const PEER_SNAPSHOT_KEY: &[u8] = b"installed-snapshot";
 const AUDIT_KEY: &[u8] = b"audit";
+const ROLLBACKS_KEY: &[u8] = b"rollbacks";
 /// A file with this extension, beside the directory, makes the next start read every row.
 const SUSPECT_EXTENSION: &str = "suspect";
 
@@ -70,6 +70,13 @@ pub struct TakeoverStart {
     /// The state is the settled ledger after this base block.
     pub height: BaseHeight,
     pub log: LogState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TruncationCause {
+    /// The removed blocks can never settle.
+    Rollback,
+    Damage,
 }
 
 /// Which segments the log holds.
@@ -123,26 +130,23 @@ pub struct Log {
     pub(super) continuity: Continuity,
     pub(super) extent: watch::Sender<Extent>,
     pub(super) recent_segments: RwLock<VecDeque<(u64, Arc<HashedSegment>)>>,
-    directory: PathBuf,
+    pub(super) directory: PathBuf,
     /// The first corruption that a read found.
     corruption: Arc<SetOnce<StoreError>>,
 }
 
 impl Log {
-    /// Starts from an empty log if the stored one is damaged, because peers and the consensus
-    /// journal supply it again. The damaged one is renamed.
+    /// Starts from an empty log if the stored one is damaged, and retains that one. Any other failure
+    /// changes nothing, so the next start tries again.
     pub fn open(directory: &Path, archive: &Archive) -> Result<Self, StoreError> {
-        // The library panics on some corrupt files.
-        let error = match catch_unwind(AssertUnwindSafe(|| Self::open_stored(directory, archive))) {
-            Ok(Err(error)) if error.is_corruption() => Some(error.to_string()),
-            Ok(result) => return result,
-            Err(_) => None,
-        };
-        let damaged_directory = directory.with_extension("corrupt");
-        tracing::warn!(error, path = %damaged_directory.display(), "moving the damaged log aside");
-        remove_directory(&damaged_directory)?;
-        std::fs::rename(directory, damaged_directory)?;
-        Self::open_stored(directory, archive)
+        let open = || Self::open_stored(directory, archive);
+        if let Some(log) = open_unless_damaged(open, StoreError::is_corruption)? {
+            return Ok(log);
+        }
+        let path = choose_retained_path(directory)?;
+        tracing::error!(path = %path.display(), "moving the damaged log aside");
+        std::fs::rename(directory, path)?;
+        open()
     }
 
     /// Opens a copy of the log in `source`. `directory` must not exist.
@@ -305,6 +309,10 @@ impl Log {
         self.set_metadata(CUSTODY_KEY, statement)
     }
 
+    pub fn count_rollbacks(&self) -> Result<u64, StoreError> {
+        Ok(self.read_value(&self.metadata, ROLLBACKS_KEY)?.unwrap_or(0))
+    }
+
     fn set_metadata(&self, key: &[u8], value: &impl BorshSerialize) -> Result<(), StoreError> {
         let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
         batch.insert(&self.metadata, key, encode(value));
@@ -334,7 +342,11 @@ impl Log {
     }
 
     /// Durably removes all that follows `head`, which [`Self::find_truncation_head`] returned.
-    pub fn truncate(&self, head: Option<&HeaderRecord>) -> Result<(), StoreError> {
+    pub fn truncate(
+        &self,
+        head: Option<&HeaderRecord>,
+        cause: TruncationCause,
+    ) -> Result<(), StoreError> {
         let segment_count = head.map_or(0, |head| head.certified.header.segment_count);
         let epoch = head.map_or(0, |head| head.certified.header.epoch);
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
@@ -355,6 +367,9 @@ impl Log {
             }
         }
         batch.remove(&self.metadata, GAP_KEY);
+        if cause == TruncationCause::Rollback {
+            batch.insert(&self.metadata, ROLLBACKS_KEY, encode(&(self.count_rollbacks()? + 1)));
+        }
         let settled_count = segment_count.min(self.get_settled_count()?);
         batch.insert(&self.metadata, SETTLED_KEY, encode(&settled_count));
         match head {

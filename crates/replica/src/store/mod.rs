@@ -11,8 +11,10 @@ mod index;
 mod index_handle;
 mod log;
 mod repair;
+mod retained;
 pub mod snapshot;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -27,12 +29,29 @@ pub use self::archived_index::ArchivedIndex;
 pub use self::batch::{Commit, LogBatch};
 pub use self::index::{Direction, Index, Tier};
 pub use self::index_handle::IndexHandle;
-pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log, TakeoverStart};
+pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log, TakeoverStart, TruncationCause};
+pub use self::retained::list_retained_logs;
 use crate::StoreError;
 
 pub const LOG_DIRECTORY_NAME: &str = "log";
 const MIB: u64 = 1024 * 1024;
 const MAX_MEMTABLE_BYTES: u64 = 6 * MIB;
+
+/// Returns `None` if `open` finds the files damaged twice. The library reports some failed reads as
+/// damage, and panics on others and on some corrupt files.
+fn open_unless_damaged<T>(
+    open: impl Fn() -> Result<T, StoreError>,
+    is_damage: impl Fn(&StoreError) -> bool,
+) -> Result<Option<T>, StoreError> {
+    for _ in 0..2 {
+        match catch_unwind(AssertUnwindSafe(&open)) {
+            Ok(Err(error)) if is_damage(&error) => tracing::warn!(%error, "cannot open a database"),
+            Ok(result) => return result.map(Some),
+            Err(_) => {}
+        }
+    }
+    Ok(None)
+}
 
 fn open_database(directory: &Path) -> Result<Database, StoreError> {
     open_filtered_database(directory, |_| None)

@@ -13,6 +13,7 @@ use tovana_state::{ColdStore, SnapshotForm, Tree};
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::HeaderRecord;
+use crate::error::convert_snapshot_error;
 use crate::execution::{ChainState, LogState};
 
 /// Several times a certificate of the largest committee and the peaks of the longest log.
@@ -44,8 +45,10 @@ impl Snapshot {
     pub fn load(path: &Path, cold_store: &ColdStore) -> io::Result<Self> {
         let mut reader = BufReader::with_capacity(1 << 20, File::open(path)?);
         let preamble = Preamble::read(&mut reader)?;
-        let tree =
-            cold_store.create_tree().read_related_snapshot(reader).map_err(io::Error::other)?;
+        let tree = cold_store
+            .create_tree()
+            .read_related_snapshot(reader)
+            .map_err(convert_snapshot_error)?;
         preamble.check_tree_root(tree.compute_root())?;
         Ok(preamble.attach_tree(tree))
     }

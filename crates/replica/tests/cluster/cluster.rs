@@ -140,6 +140,11 @@ impl Cluster {
     }
 
     pub async fn start_node(&mut self, index: usize) {
+        self.try_start_node(index).await.unwrap();
+    }
+
+    /// After an error, the node is stopped.
+    pub async fn try_start_node(&mut self, index: usize) -> Result<(), String> {
         let (node, directory) = (&self.nodes[index], self.get_directory(index));
         let genesis_state = self.ledger.state.clone();
         let network_id = self.ledger.genesis.compute_network_id();
@@ -167,18 +172,28 @@ impl Cluster {
         let replica = runtime.spawn(async move {
             let client = BaseClient::new(&base_url);
             let base = Follower::start_with(client, genesis_hash, finality_key, &directory).await;
-            let base = base.unwrap();
+            let base = base.map_err(|error| error.to_string())?;
             // A replica serves only the settled log until it knows the base height.
-            wait_until(|| !is_base_reachable || base.estimate_missing_blocks().is_some()).await;
-            let replica = Replica::start(config, base).await.unwrap();
+            tokio::select! {
+                () = wait_until(|| !is_base_reachable || base.estimate_missing_blocks().is_some()) => {}
+                error = base.wait_for_failure() => return Err(error.to_string()),
+            }
+            let replica = Replica::start(config, base).await.map_err(|error| error.to_string())?;
             let listener = tokio::net::TcpListener::bind(api_address).await.unwrap();
             let listener = axum::serve::ListenerExt::tap_io(listener, |stream| {
                 stream.set_nodelay(true).ok();
             });
             tokio::spawn(axum::serve(listener, build_router(replica.clone())).into_future());
-            replica
+            Ok(replica)
         });
-        self.nodes[index].process = Some((replica.await.unwrap(), runtime));
+        match replica.await.unwrap_or_else(|panic| Err(panic.to_string())) {
+            Ok(replica) => self.nodes[index].process = Some((replica, runtime)),
+            Err(error) => {
+                tokio::task::spawn_blocking(move || drop(runtime)).await.unwrap();
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     pub async fn stop_node(&mut self, index: usize) {

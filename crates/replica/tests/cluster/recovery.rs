@@ -12,7 +12,7 @@ use tovana_protocol::{Parameters, decode};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub fn copy_directory(source: &Path, destination: &Path) {
     fs::create_dir_all(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         let target = destination.join(entry.file_name());

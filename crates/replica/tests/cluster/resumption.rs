@@ -22,7 +22,7 @@ use crate::statements::read_statement;
 /// height one timeout earlier is sealed.
 const SEALED_HEIGHT: BaseHeight = BaseHeight(192);
 const CHECKPOINT_HEIGHT: BaseHeight = BaseHeight(280);
-const RESUMPTION_HEIGHT: BaseHeight = BaseHeight(281);
+pub const RESUMPTION_HEIGHT: BaseHeight = BaseHeight(281);
 
 /// Keeps the block that imports `RESUMPTION_HEIGHT` at the head of the chain.
 struct StoppingLeader;
@@ -40,7 +40,7 @@ impl Interceptor for StoppingLeader {
 }
 
 /// The log holds only imports, so executing it on the first state gives the settled ledger.
-async fn start_with_settlement(cluster: &mut Cluster, index: usize) {
+pub async fn start_with_settlement(cluster: &mut Cluster, index: usize) {
     cluster.start_node(index).await;
     let state = cluster.ledger.state.clone();
     cluster
@@ -83,7 +83,7 @@ pub async fn broadcast_tag(cluster: &Cluster, tag: &Tag) {
 }
 
 /// Returns a stopped operator and watcher, whose base chain has ended forced progress.
-async fn configure_resumption() -> Cluster {
+pub async fn configure_resumption() -> Cluster {
     let parameters = Parameters {
         availability_window: 16,
         max_availability_delay: 16,

@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, wait_for, wait_until};
 const WATCHER: usize = 4;
 const EPOCH: u64 = 360;
 
-fn read_position(replica: &Replica, header: &Header) -> LogPosition {
+pub fn read_position(replica: &Replica, header: &Header) -> LogPosition {
     let mut log = merkle::Accumulator::default();
     for index in 0..header.segment_count {
         log.append(replica.get_segment(index).unwrap().unwrap().compute_digest());

@@ -204,10 +204,10 @@ async fn request_download(guard: &Guard, checkpoint: CheckpointRecord) -> anyhow
     run_blocking(guard, load_log).await.map(drop)
 }
 
-/// Whether the replica serves the last segment of `checkpoint`.
+/// Is false only if the replica is known to lack the last segment of `checkpoint`.
 pub async fn is_in_replica(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
     let last_index = checkpoint.segment_count.saturating_sub(1);
-    !guard.segments.read_segments(checkpoint.into(), last_index).await.is_empty()
+    !guard.segments.lacks_segment(checkpoint.into(), last_index).await
 }
 
 /// Whether the replica has caught up with a live quorum, and lacks the checkpoint's log.

@@ -18,6 +18,10 @@ use commonware_cryptography::{Crc32, Hasher};
 /// A file takes no further record once it has this length.
 const FILE_BYTES: usize = if cfg!(test) { 8 << 10 } else { 4 << 20 };
 const PREALLOCATED_FILE_COUNT: usize = 2;
+/// The sequence number, the salt and their checksum.
+const HEADER_BYTES: usize = 16;
+/// A file with this extension is neither read nor overwritten. It is deleted with its epoch.
+const DAMAGED_EXTENSION: &str = "corrupt";
 const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,12 +64,12 @@ impl Files {
     pub fn open(directory: &Path) -> io::Result<(Self, Vec<Record>)> {
         preallocate_files(directory)?;
         let mut contents = Vec::new();
-        for entry in fs::read_dir(directory)? {
-            let path = entry?.path();
+        for path in list_files(directory)? {
             // A killed process leaves records in the page cache, and the engine will act on them.
             File::open(&path)?.sync_data()?;
-            let (sequence, records) = parse_file(fs::read(&path)?.into()).unwrap_or_default();
-            contents.push((sequence, path, records));
+            if let Some((sequence, records)) = read_file(&path)? {
+                contents.push((sequence, path, records));
+            }
         }
         contents.sort_by_key(|(sequence, ..)| *sequence);
         let mut files = Self {
@@ -146,7 +150,7 @@ impl OpenFile {
 
 fn preallocate_files(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
-    for _ in fs::read_dir(directory)?.count()..PREALLOCATED_FILE_COUNT {
+    for _ in list_files(directory)?.len()..PREALLOCATED_FILE_COUNT {
         create_file(directory, FILE_BYTES)?;
     }
     // The node may have created the two parents just now.
@@ -156,7 +160,9 @@ fn preallocate_files(directory: &Path) -> io::Result<()> {
 
 fn create_file(directory: &Path, length: usize) -> io::Result<PathBuf> {
     let mut paths = (0u64..).map(|index| directory.join(index.to_string()));
-    let path = paths.find(|path| !path.exists()).expect("the range is unbounded");
+    let path = paths
+        .find(|path| !path.exists() && !path.with_extension(DAMAGED_EXTENSION).exists())
+        .expect("the range is unbounded");
     let mut file = File::create_new(&path)?;
     file.write_all(&vec![0; length])?;
     file.sync_all()?;
@@ -170,14 +176,44 @@ fn compute_checksum(salt: u32, header: &[u8], payload: &[u8]) -> [u8; 4] {
     hasher.finalize().1.0
 }
 
-/// Returns the sequence number, and the records before the first torn or stale one.
-fn parse_file(mut bytes: Bytes) -> Option<(u64, Vec<Record>)> {
-    let mut header = take_bytes(&mut bytes, 12)?;
-    if take_bytes(&mut bytes, 4)? != compute_checksum(0, &header, &[])[..] {
-        return None;
-    }
-    let (sequence, salt) = (header.get_u64_le(), header.get_u32_le());
-    Some((sequence, std::iter::from_fn(|| parse_record(&mut bytes, salt)).collect()))
+fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = tovana_storage::list_directory(directory)?;
+    Ok(entries.iter().map(|entry| entry.path()).filter(|path| path.extension().is_none()).collect())
+}
+
+/// Returns the sequence number, and the records before the first torn or stale one. Moves a file
+/// whose header is beyond repair aside, and returns `None`.
+fn read_file(path: &Path) -> io::Result<Option<(u64, Vec<Record>)>> {
+    let mut bytes = Bytes::from(fs::read(path)?);
+    // A power loss keeps the header's sector whole, so only an unused file has no header.
+    let header = bytes.first_chunk::<HEADER_BYTES>().filter(|it| **it != [0; HEADER_BYTES]);
+    let Some(&header) = header else { return Ok(Some(Default::default())) };
+    let repair = || {
+        tracing::error!(path = %path.display(), "a journal file has a damaged header");
+        repair_header(header)
+    };
+    let Some((sequence, salt)) = parse_header(&header).or_else(repair) else {
+        tracing::error!(path = %path.display(), "its votes and blocks are lost; moving it aside");
+        return fs::rename(path, path.with_extension(DAMAGED_EXTENSION)).map(|()| None);
+    };
+    bytes.advance(HEADER_BYTES);
+    Ok(Some((sequence, std::iter::from_fn(|| parse_record(&mut bytes, salt)).collect())))
+}
+
+/// Returns the sequence number and the salt.
+fn parse_header(header: &[u8; HEADER_BYTES]) -> Option<(u64, u32)> {
+    let (mut fields, checksum) = header.split_at(12);
+    (checksum == compute_checksum(0, fields, &[]))
+        .then(|| (fields.get_u64_le(), fields.get_u32_le()))
+}
+
+/// The checksum of so few bytes identifies a single damaged one.
+fn repair_header(header: [u8; HEADER_BYTES]) -> Option<(u64, u32)> {
+    itertools::iproduct!(0..HEADER_BYTES, 1..=u8::MAX).find_map(|(index, mask)| {
+        let mut candidate = header;
+        candidate[index] ^= mask;
+        parse_header(&candidate)
+    })
 }
 
 fn parse_record(bytes: &mut Bytes, salt: u32) -> Option<Record> {
@@ -230,6 +266,30 @@ mod tests {
         (1..=4).for_each(|view| files.append(&build_record(view, FILE_BYTES)).unwrap());
         files.sync().unwrap();
         assert_eq!(list_views(directory.path()), [1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_damaged_header_is_repaired_or_else_its_file_is_retained() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut files, _) = Files::open(directory.path()).unwrap();
+        (1..=2).for_each(|view| files.append(&build_record(view, FILE_BYTES)).unwrap());
+        files.sync().unwrap();
+        let path = files.open.take().unwrap().summary.path;
+        let mut bytes = fs::read(&path).unwrap();
+        for index in 0..HEADER_BYTES {
+            bytes[index] ^= 0x5a;
+            fs::write(&path, &bytes).unwrap();
+            assert_eq!(list_views(directory.path()), [1, 2], "byte {index}");
+            bytes[index] ^= 0x5a;
+        }
+
+        bytes[..HEADER_BYTES].fill(7);
+        fs::write(&path, &bytes).unwrap();
+        let (mut files, _) = Files::open(directory.path()).unwrap();
+        (3..=5).for_each(|view| files.append(&build_record(view, FILE_BYTES)).unwrap());
+        files.sync().unwrap();
+        assert_eq!(list_views(directory.path()), [1, 3, 4, 5]);
+        assert_eq!(fs::read(path.with_extension(DAMAGED_EXTENSION)).unwrap(), bytes);
     }
 
     #[test]

@@ -152,7 +152,7 @@ impl Host {
         if let Some(head) = heads.lock().iter().find(is_durable_head) {
             Log::open(&self.directory.path().join("log"), &self.open_archive())
                 .unwrap()
-                .truncate(head.as_ref())
+                .truncate(head.as_ref(), crate::store::TruncationCause::Damage)
                 .unwrap();
         }
     }
