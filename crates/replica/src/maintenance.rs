@@ -71,7 +71,11 @@ pub async fn update_index(chain: Arc<Chain>) -> StoreError {
 pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
     loop {
         let start = Instant::now();
-        if let Err(error) = chain.sync_head(|chain| chain.index.access(Index::flush)).await {
+        let maintain_index = |chain: &Chain| {
+            chain.index.access(|index| index.remove_undo_records(&chain.log))?;
+            chain.index.access(Index::flush)
+        };
+        if let Err(error) = chain.sync_head(maintain_index).await {
             return error;
         }
         runtime::select! {

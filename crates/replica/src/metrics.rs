@@ -50,14 +50,14 @@ impl Metrics {
         Self { failed_operations, ..Self::default() }
     }
 
-    pub fn record_view(&self, view: &View, mempool_operation_count: usize) {
+    pub fn record_view(&self, view: &View, operation_count: u64, mempool_operation_count: usize) {
         let header = &view.header;
         for (gauge, value) in [
             (&self.height, header.height.0),
             (&self.epoch, view.epoch),
             (&self.timestamp_seconds, header.timestamp_ms / 1_000),
             (&self.imported_height, header.base_height.0.into()),
-            (&self.operation_count, view.log.operation_count),
+            (&self.operation_count, operation_count),
             (&self.mempool_operation_count, mempool_operation_count as u64),
         ] {
             gauge.set(value.cast_signed());

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt as _;
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_chain::ToBitcoin;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
@@ -22,11 +23,45 @@ const URGENT_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The demand for one checkpoint whose data is missing.
 enum Demand {
-    /// The tip at which it is due, and when the data was first found missing.
-    Scheduled(BaseHeight, Instant),
+    /// With the tip at which it is due.
+    Scheduled(BaseHeight, Download),
     Posted {
         _handle: PostHandle,
     },
+}
+
+#[derive(Clone, Copy)]
+struct Download {
+    /// When the data was first found missing.
+    start: Instant,
+    /// The first missing segment, and since when it has been the first.
+    missing: (Option<u64>, Instant),
+    has_failed: bool,
+}
+
+impl Download {
+    fn new(now: Instant) -> Self {
+        Self { start: now, missing: (None, now), has_failed: false }
+    }
+
+    fn record_state(&mut self, missing_index: Option<u64>, has_failed: bool, now: Instant) {
+        self.has_failed = has_failed;
+        if missing_index != self.missing.0 {
+            self.missing = (missing_index, now);
+        }
+    }
+
+    /// Whether to demand an attested checkpoint now.
+    ///
+    /// A node that returns has every pending checkpoint to download at once, and its first requests
+    /// may fail. So while it `is_catching_up`, it pays only for data that no peer serves. It may then
+    /// miss an early settlement, as it would have if it had returned a little later.
+    fn is_overdue(&self, timeout: Duration, is_catching_up: bool, now: Instant) -> bool {
+        match is_catching_up {
+            true => self.has_failed && now >= self.missing.1 + DOWNLOAD_TIMEOUT,
+            false => self.has_failed || now >= self.start + timeout,
+        }
+    }
 }
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
@@ -35,9 +70,15 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     let mut heights = guard.base.subscribe();
     let mut views = guard.settlement.watch_view();
     let mut failures = guard.settlement.data.failed_indexes.subscribe();
-    let mut demands = BTreeMap::new();
+    let (mut demands, mut has_caught_up) = (BTreeMap::new(), false);
     loop {
-        update_demands(&guard, &guard.settlement.get_view(), &mut demands);
+        let view = guard.settlement.get_view();
+        update_demands(&guard, &view, &mut demands, has_caught_up);
+        // Settlement is usually about to apply the newest final block.
+        has_caught_up |= demands.is_empty()
+            && view.height.next() >= guard.base.get_finalized_height()
+            && guard.side_chain.wait_until_synced().now_or_never().is_some();
+        drop(view);
         // Settlement may lag while the deadline comes closer, so both are watched.
         tokio::select! {
             result = heights.changed() => result?,
@@ -115,7 +156,12 @@ fn choose_download_timeout(
 /// No demand waits for another. Each is cancelled once its data arrives, another node's demand is
 /// final, or its window ends. Once the last watcher's attestation is final, it is due as soon as
 /// its download has failed or timed out.
-fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64, Demand>) {
+fn update_demands(
+    guard: &Guard,
+    view: &SettledView,
+    demands: &mut BTreeMap<u64, Demand>,
+    has_caught_up: bool,
+) {
     let (parameters, tip) = (&guard.genesis.parameters, guard.base.get_tip_height());
     let is_free = schedule::has_free_demands(&view.records, &guard.keys.get_address());
     // A node that is catching up sees old attestations, for data that it has yet to ask for.
@@ -133,21 +179,28 @@ fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64,
         {
             continue;
         }
-        let demand = previous.remove(&checkpoint.index).unwrap_or_else(|| {
+        let mut demand = previous.remove(&checkpoint.index).unwrap_or_else(|| {
             let duty = Duty::new(&view.ledger.get_committee(), &guard.keys.get_address());
             let paid_round = (!is_free).then(|| duty.get_first_round(checkpoint.index));
             let height = choose_demand_height(checkpoint.height, tip, parameters, paid_round);
-            Demand::Scheduled(height, Instant::now())
+            Demand::Scheduled(height, Download::new(Instant::now()))
         });
-        let has_failed = guard.settlement.data.failed_indexes.borrow().contains(&checkpoint.index);
-        let is_early_due = |start: Instant| {
+        if let Demand::Scheduled(_, download) = &mut demand {
+            let data = &guard.settlement.data;
+            let missing_index =
+                data.find_missing((&checkpoint).into(), checkpoint.get_segment_range());
+            let has_failed = data.failed_indexes.borrow().contains(&checkpoint.index);
+            download.record_state(missing_index, has_failed, Instant::now());
+        }
+        let is_early_due = |download: Download| {
             find_early_height(&checkpoint).is_some_and(|height| {
                 let window_blocks = guard.genesis.era_2.map_or(0, |era| era.early_window);
-                has_failed || start.elapsed() >= choose_download_timeout(height, tip, window_blocks)
+                let timeout = choose_download_timeout(height, tip, window_blocks);
+                download.is_overdue(timeout, !is_free && !has_caught_up, Instant::now())
             })
         };
         match demand {
-            Demand::Scheduled(height, start) if height <= tip || is_early_due(start) => {
+            Demand::Scheduled(height, download) if height <= tip || is_early_due(download) => {
                 due.push(checkpoint)
             }
             demand => drop(demands.insert(checkpoint.index, demand)),
@@ -215,6 +268,30 @@ mod tests {
             choose_download_timeout(BaseHeight(100), BaseHeight(tip), 20) == URGENT_DOWNLOAD_TIMEOUT
         };
         assert_eq!([86, 89, 98, 99, 120].map(is_urgent), [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn node_that_is_catching_up_pays_only_for_data_that_no_peer_serves() {
+        let start = Instant::now();
+        let mut download = Download::new(start);
+        // The seconds since the start, the first missing segment, and whether a request has failed.
+        for (seconds, missing_index, has_failed, expected) in [
+            (2, 0, false, false),
+            (100, 0, false, false),
+            (101, 10, true, false),
+            (150, 20, true, false),
+            (209, 20, true, false),
+            (210, 20, true, true),
+        ] {
+            let now = start + Duration::from_secs(seconds);
+            download.record_state(Some(missing_index), has_failed, now);
+            assert_eq!(
+                download.is_overdue(URGENT_DOWNLOAD_TIMEOUT, true, now),
+                expected,
+                "{seconds}"
+            );
+            assert!(download.is_overdue(URGENT_DOWNLOAD_TIMEOUT, false, now));
+        }
     }
 
     #[test]

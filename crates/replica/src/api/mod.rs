@@ -72,7 +72,7 @@ async fn get_status(State(replica): State<Replica>) -> Json<Status> {
         epoch: view.epoch,
         timestamp_ms: served.map_or(view.header.timestamp_ms, |it| it.header.timestamp_ms),
         base_height: view.header.base_height,
-        operation_count: view.log.operation_count,
+        operation_count: replica.chain.count_operations(&view),
         mempool_operation_count: replica.chain.mempool.count_operations() as u64,
     })
 }

@@ -38,7 +38,7 @@ use crate::proposals::{ProposalFeed, ProposalPool};
 use crate::runtime::{self, Instant};
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
-use crate::store::{Commit, Cursor, Gap, Index, IndexHandle, Log, LogBatch};
+use crate::store::{Commit, Cursor, Gap, Index, IndexHandle, Log, LogBatch, OperationOffset};
 use crate::{Config, SettledSegments, SettledState, StoreError, Tuning, View, run_blocking};
 
 const MAX_QUEUED_CERTIFICATES: usize = 1_024;
@@ -210,6 +210,11 @@ impl Chain {
         Arc::clone(&self.view.borrow())
     }
 
+    /// It may omit the operations of segments that a jump has skipped, until they are downloaded.
+    pub fn count_operations(&self, view: &View) -> u64 {
+        self.log.correct_operation_count(view.log.operation_count)
+    }
+
     pub fn watch_view(&self) -> watch::Receiver<Arc<View>> {
         self.view.subscribe()
     }
@@ -311,7 +316,11 @@ impl Chain {
     fn publish_view(&self, view: View) {
         let Header { segment_count, timestamp_ms, .. } = view.header;
         tracing::debug!(view = view.header.view, segment_count, timestamp_ms, "the head has moved");
-        self.metrics.record_view(&view, self.mempool.count_operations());
+        self.metrics.record_view(
+            &view,
+            self.count_operations(&view),
+            self.mempool.count_operations(),
+        );
         self.view.send_replace(Arc::new(view));
     }
 
@@ -378,7 +387,14 @@ impl Chain {
         self.metrics.installed_snapshots.inc();
         batch.insert_peaks(&jump.cursor.log.accumulator);
         let end = jump.cursor.log.get_segment_count();
-        batch.set_gap(Some(Gap { start: previous.get_cursor(), end }));
+        let mut start = previous.get_cursor();
+        start.log.operation_count = self.count_operations(previous);
+        batch.set_gap(Some(Gap { start, end }));
+        let stated_count = jump.cursor.log.operation_count;
+        batch.set_operation_offset(Some(OperationOffset {
+            stated_count,
+            actual_count: stated_count,
+        }));
         Ok(())
     }
 }

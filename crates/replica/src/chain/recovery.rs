@@ -186,7 +186,10 @@ async fn load_state(
     let (log, cold_store) = (Arc::clone(log), snapshots.cold_store.clone());
     let state = run_blocking(move || match load_snapshot(&path, &cold_store, segment_count)? {
         Some(state) if has_logged_byte_count(&log, &state.log)? => Ok::<_, StoreError>(state),
-        _ => Ok(ChainState { tree: load_genesis()?, log: LogState::default() }),
+        _ => {
+            log.clear_operation_offset()?;
+            Ok(ChainState { tree: load_genesis()?, log: LogState::default() })
+        }
     })
     .await?;
     snapshots.reset_schedule(&state.log);

@@ -7,6 +7,7 @@ use tovana_api::CommitteeChange;
 use tovana_protocol::{encode, merkle};
 
 use super::log::{GAP_KEY, HEAD_KEY, build_node_key, build_takeover_key};
+use super::operation_offset::{OPERATION_OFFSET_KEY, OperationOffset};
 use super::{Gap, HeaderRecord, Log, TakeoverStart};
 use crate::StoreError;
 use crate::segment::{CheckedSegment, HashedSegment};
@@ -27,12 +28,20 @@ pub struct LogBatch<'a> {
     segments: Vec<(u64, Arc<HashedSegment>)>,
     segment_count: Option<u64>,
     gap: Option<Option<Gap>>,
+    operation_offset: Option<Option<OperationOffset>>,
 }
 
 impl<'a> LogBatch<'a> {
     pub fn new(log: &'a Log) -> Self {
         let batch = log.database.batch().durability(Some(PersistMode::Buffer));
-        Self { log, batch, segments: Vec::new(), segment_count: None, gap: None }
+        Self {
+            log,
+            batch,
+            segments: Vec::new(),
+            segment_count: None,
+            gap: None,
+            operation_offset: None,
+        }
     }
 
     /// Inserts `commits` after the segments that `accumulator` covers.
@@ -100,8 +109,21 @@ impl<'a> LogBatch<'a> {
         self.gap = Some(gap);
     }
 
+    pub fn set_operation_offset(&mut self, offset: Option<OperationOffset>) {
+        match &offset {
+            Some(offset) => {
+                self.batch.insert(&self.log.metadata, OPERATION_OFFSET_KEY, encode(offset))
+            }
+            None => self.batch.remove(&self.log.metadata, OPERATION_OFFSET_KEY),
+        }
+        self.operation_offset = Some(offset);
+    }
+
     pub fn write(self) -> Result<(), StoreError> {
         self.log.continuity.commit_batch(self.batch)?;
+        if let Some(offset) = self.operation_offset {
+            *self.log.operation_offset.write() = offset;
+        }
         if self.segment_count.is_some() {
             let mut recent = self.log.recent_segments.write();
             recent.extend(self.segments);

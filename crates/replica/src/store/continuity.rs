@@ -5,7 +5,7 @@
 //! the previous batch's marker in every keyspace. A lost keyspace then has no marker, one that lost
 //! earlier batches has two, and one that lost the last batches has another marker than the others.
 
-use fjall::{Keyspace, OwnedWriteBatch, Slice};
+use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Slice};
 use parking_lot::Mutex;
 use tovana_chain::rotate_full_memtable;
 
@@ -55,6 +55,22 @@ impl Continuity {
         *batch_count += 1;
         let rotate = |keyspace| rotate_full_memtable(keyspace, MAX_MEMTABLE_BYTES);
         Ok(self.keyspaces.iter().try_for_each(rotate)?)
+    }
+
+    /// Writes sorted `rows` straight to a table of `keyspace`.
+    pub fn ingest_rows(
+        &self,
+        database: &Database,
+        keyspace: &Keyspace,
+        mut rows: impl Iterator<Item = (Slice, Slice)>,
+    ) -> Result<(), StoreError> {
+        let mut table = keyspace.start_ingestion()?;
+        rows.try_for_each(|(key, value)| table.write(key, value))?;
+        // This flushes the keyspace's memtable with its marker, and does not sync the journal. After a
+        // power loss, the other keyspaces would then have an older marker.
+        let _no_batches = self.batch_count.lock();
+        database.persist(PersistMode::SyncData)?;
+        Ok(table.finish()?)
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use fjall::compaction::Leveled;
 use fjall::config::CompressionPolicy;
@@ -20,6 +21,7 @@ use tovana_protocol::{Address, Digest, Operation, OperationId, encode};
 
 use super::archived_index::{ArchivedPart, ExpiredKeys};
 use super::continuity::Continuity;
+use super::undo::build_undo_row;
 use super::{Log, MIB, build_keyspace_options, open_filtered_database, read_value};
 use crate::StoreError;
 use crate::execution::PostedOperation;
@@ -28,7 +30,7 @@ use crate::segment::Position;
 const PREFIX_BYTES: usize = 11;
 /// Keys and values of up to 20 bytes need no allocation in the database.
 pub(super) const KEY_BYTES: usize = 1 + PREFIX_BYTES + size_of::<u64>();
-const CURSOR_KEY: &[u8] = &[u8::MAX];
+pub(super) const CURSOR_KEY: &[u8] = &[u8::MAX];
 const ENTRIES_NAME: &str = "entries";
 const SUBJECTS_NAME: &str = "statement-subjects-1";
 const MIN_TABLE_ENTRIES: usize = 65_536;
@@ -38,6 +40,8 @@ const ACCOUNT_KIND: u8 = 3;
 const TXID_KIND: u8 = 4;
 /// Its keys have a whole operation identifier, and no position. They are never archived.
 const POSTED_KIND: u8 = 5;
+/// See [`undo`](super::undo).
+pub(super) const UNDO_KIND: u8 = 6;
 
 pub type SegmentIndexes = Box<dyn Iterator<Item = Result<u64, StoreError>>>;
 type Scan = Box<dyn Iterator<Item = Result<(Position, u64), StoreError>>>;
@@ -58,13 +62,15 @@ pub enum Tier {
 
 pub struct Index {
     pub(super) database: Database,
-    entries: Keyspace,
+    pub(super) entries: Keyspace,
     /// A segment's first position to its [`SegmentEntries`].
     pub(super) statements: Keyspace,
     /// The keys of the accounts and base transactions in `statements`.
     pub(super) subjects: Keyspace,
     pub(super) continuity: Continuity,
     pub(super) archived: ArchivedPart,
+    /// No undo record ends below this segment count.
+    pub(super) undo_start: AtomicU64,
 }
 
 impl Index {
@@ -83,23 +89,15 @@ impl Index {
         let subjects = database.keyspace(SUBJECTS_NAME, build_keyspace_options)?;
         let continuity = Continuity::open(&[&entries, &statements, &subjects])?;
         let archived = ArchivedPart::open(archive, &subjects, expired_keys)?;
-        Ok(Self { database, entries, statements, subjects, continuity, archived })
-    }
-
-    /// Fails unless both parts describe a prefix of `log`. A part that is ahead of it after a power
-    /// loss may describe blocks that a takeover drops. Archived segments have settled, so a part that
-    /// ends in them needs no check.
-    pub(super) fn check_cursors(&self, log: &Log) -> Result<(), StoreError> {
-        for keyspace in [&self.entries, &self.subjects] {
-            let (segment_count, log_root) = read_cursor(keyspace)?;
-            if segment_count > log.get_extent().count_contiguous()
-                || (segment_count > log.count_archived_segments()
-                    && log.compute_root(segment_count)? != log_root)
-            {
-                return Err(StoreError::Missing { kind: "indexed segment", index: segment_count });
-            }
-        }
-        Ok(())
+        Ok(Self {
+            database,
+            entries,
+            statements,
+            subjects,
+            continuity,
+            archived,
+            undo_start: 0.into(),
+        })
     }
 
     /// Fails if any earlier write or compaction has failed.
@@ -120,17 +118,18 @@ impl Index {
         let mut entries = list_operation_keys(log, range.clone())?;
         entries.sort_unstable_by_key(|(key, _)| to_sort_key(key));
         let is_large = entries.len() >= MIN_TABLE_ENTRIES;
-        let mut entries = (entries.into_iter())
+        let undo_row = build_undo_row(log, range.clone(), entries.iter().map(|(key, _)| key))?;
+        let entries = (entries.into_iter())
             .map(|(key, nonce)| match key[0] == Direction::Sent as u8 {
                 true => (Slice::from(key), nonce.into()),
                 false => (Slice::from(key), Slice::empty()),
             })
+            .chain(undo_row)
             .chain([(CURSOR_KEY.into(), encode_cursor(log, range.end)?.into())]);
         if is_large {
             // A sorted table goes straight to disk, past the journal and the memtable.
-            let mut table = self.entries.start_ingestion().map_err(blame_index)?;
-            entries.try_for_each(|(key, value)| table.write(key, value)).map_err(blame_index)?;
-            return table.finish().map_err(blame_index);
+            let result = self.continuity.ingest_rows(&self.database, &self.entries, entries);
+            return result.map_err(blame_index);
         }
         let mut batch = self.database.batch();
         entries.for_each(|(key, value)| batch.insert(&self.entries, key, value));
@@ -236,9 +235,12 @@ impl Index {
             batch.insert(&self.statements, position.0.to_be_bytes(), encode(entries));
             keys.extend(list_statement_keys(entries, position));
         }
+        let end = first_index + segments.len() as u64;
+        if let Some((key, record)) = build_undo_row(log, first_index..end, &keys)? {
+            batch.insert(&self.subjects, key, record);
+        }
         keys.into_iter().for_each(|key| batch.insert(&self.subjects, key, Slice::empty()));
-        let cursor = encode_cursor(log, first_index + segments.len() as u64)?;
-        batch.insert(&self.subjects, CURSOR_KEY, cursor);
+        batch.insert(&self.subjects, CURSOR_KEY, encode_cursor(log, end)?);
         self.continuity.commit_batch(batch).map_err(blame_index)
     }
 
@@ -369,7 +371,7 @@ fn decode_key_and_value(entry: Guard) -> Result<(Position, u64), StoreError> {
 }
 
 /// Returns the number of segments that `keyspace` covers, and their root.
-fn read_cursor(keyspace: &Keyspace) -> Result<(u64, Digest), StoreError> {
+pub(super) fn read_cursor(keyspace: &Keyspace) -> Result<(u64, Digest), StoreError> {
     Ok(read_value(keyspace, CURSOR_KEY).map_err(blame_index)?.unwrap_or((0, Digest::ZERO)))
 }
 

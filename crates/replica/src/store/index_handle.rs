@@ -26,7 +26,7 @@ impl IndexHandle {
     /// Starts from an empty index unless the stored one is intact, and describes a prefix of `log`.
     pub fn open(directory: PathBuf, archive: Archive, log: &Log) -> Result<Self, StoreError> {
         let open =
-            || Index::open(&directory, &archive).and_then(|it| it.check_cursors(log).map(|()| it));
+            || Index::open(&directory, &archive).and_then(|it| it.rewind_to_log(log).map(|()| it));
         // The log can replace the index, so a lasting failure of any kind counts as damage.
         let index = match open_unless_damaged(open, |_| true)? {
             Some(index) => index,

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Guard, Keyspace, KvSeparationOptions, PersistMode};
@@ -22,6 +23,7 @@ use tovana_storage::{FileAccess, write_file_atomically};
 use super::archived_log::list_archived_headers;
 use super::continuity::{Continuity, MARKER_PREFIX};
 use super::copy::copy_database;
+use super::operation_offset::{OPERATION_OFFSET_KEY, OperationOffset};
 use super::retained::choose_retained_path;
 use super::{build_keyspace_options, decode_entry, open_database, open_unless_damaged, read_value};
 use crate::execution::LogState;
@@ -131,6 +133,9 @@ pub struct Log {
     pub(super) extent: watch::Sender<Extent>,
     pub(super) recent_segments: RwLock<VecDeque<(u64, Arc<HashedSegment>)>>,
     pub(super) directory: PathBuf,
+    /// No power loss can remove this many first segments.
+    synced_count: AtomicU64,
+    pub(super) operation_offset: RwLock<Option<OperationOffset>>,
     /// The first corruption that a read found.
     corruption: Arc<SetOnce<StoreError>>,
 }
@@ -173,6 +178,8 @@ impl Log {
         let log = Self {
             archive: archive.clone(),
             chunks: RwLock::new(Arc::new(chunks)),
+            synced_count: AtomicU64::new(0),
+            operation_offset: RwLock::new(read_value(&metadata, OPERATION_OFFSET_KEY)?),
             continuity: Continuity::open(&[&segments, &nodes, &headers, &epochs, &metadata])?,
             segments,
             nodes,
@@ -198,6 +205,8 @@ impl Log {
         }
         let segment_count = log.get_head()?.map_or(0, |head| head.certified.header.segment_count);
         log.extent.send_replace(Extent { segment_count, gap: read_value(&log.metadata, GAP_KEY)? });
+        // The library syncs its journal when it opens it.
+        log.synced_count.store(log.get_extent().count_contiguous(), Ordering::Release);
         Ok(log)
     }
 
@@ -238,7 +247,14 @@ impl Log {
     }
 
     pub fn sync(&self) -> Result<(), StoreError> {
-        Ok(self.database.persist(PersistMode::SyncData)?)
+        let segment_count = self.get_extent().count_contiguous();
+        self.database.persist(PersistMode::SyncData)?;
+        self.synced_count.fetch_max(segment_count, Ordering::AcqRel);
+        Ok(())
+    }
+
+    pub(super) fn count_synced_segments(&self) -> u64 {
+        self.synced_count.load(Ordering::Acquire)
     }
 
     pub fn get_head(&self) -> Result<Option<HeaderRecord>, StoreError> {
@@ -381,6 +397,7 @@ impl Log {
         }
         self.continuity.commit_batch(batch)?;
         self.recent_segments.write().clear();
+        self.synced_count.store(segment_count, Ordering::Release);
         self.extent.send_replace(Extent { segment_count, gap: None });
         Ok(())
     }

@@ -10,9 +10,11 @@ mod copy;
 mod index;
 mod index_handle;
 mod log;
+mod operation_offset;
 mod repair;
 mod retained;
 pub mod snapshot;
+mod undo;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
@@ -30,6 +32,7 @@ pub use self::batch::{Commit, LogBatch};
 pub use self::index::{Direction, Index, Tier};
 pub use self::index_handle::IndexHandle;
 pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log, TakeoverStart, TruncationCause};
+pub use self::operation_offset::OperationOffset;
 pub use self::retained::list_retained_logs;
 use crate::StoreError;
 

@@ -12,7 +12,7 @@ use super::{Peers, RETRY_DELAY};
 use crate::chain::Chain;
 use crate::execution::LogState;
 use crate::runtime;
-use crate::store::{Cursor, Gap, LogBatch, TakeoverStart};
+use crate::store::{Cursor, Gap, LogBatch, OperationOffset, TakeoverStart};
 use crate::{Peer, StoreError};
 
 /// Returns only if the disk fails.
@@ -78,8 +78,15 @@ async fn shrink_gap(
     chain
         .run_write(move |chain| {
             let mut batch = LogBatch::new(&chain.log);
-            batch.insert_commits(gap.start.log.accumulator, &commits);
             let is_closed = start.log.get_segment_count() >= gap.end;
+            if let Some(offset) = chain.log.get_operation_offset().filter(|_| is_closed) {
+                let later_count = (start.log.get_segment_count() - gap.end) as usize;
+                let later = commits.iter().flat_map(|it| &it.segments).rev().take(later_count);
+                let later_operations: usize = later.map(|it| it.hashed.operation_ids.len()).sum();
+                let actual_count = start.log.operation_count - later_operations as u64;
+                batch.set_operation_offset(Some(OperationOffset { actual_count, ..offset }));
+            }
+            batch.insert_commits(gap.start.log.accumulator, &commits);
             batch.set_gap((!is_closed).then_some(Gap { start, end: gap.end }));
             batch.write()
         })

@@ -118,7 +118,7 @@ async fn try_jump(chain: &Arc<Chain>, peers: &Peers, jump: SettledJump) -> Resul
     }
     let segment_weight = position.log.get_leaf_count().saturating_mul(SEGMENT_WEIGHT);
     let byte_count = position.weight.saturating_sub(segment_weight);
-    // The number of operations only schedules the snapshots, which count from here.
+    // The state counts its operations from here. `backfill` supplies the number before them.
     let log = LogState { accumulator: position.log, byte_count, operation_count: 0 };
     let height = SideHeight(header.height.0.saturating_sub(1));
     let cursor = Cursor { height, log: log.clone(), ..cursor };

@@ -227,7 +227,7 @@ impl CheckpointData {
         Ok(())
     }
 
-    fn find_missing(&self, log: LogId, range: Range<u64>) -> Option<u64> {
+    pub(super) fn find_missing(&self, log: LogId, range: Range<u64>) -> Option<u64> {
         self.index.read().find_missing(log, range)
     }
 
