@@ -190,7 +190,10 @@ impl Driver {
                 }
             }
         }
-        let store_failure = self.shared.store.get_failure().cloned();
+        let store_failure = self.shared.store.poll_failure();
+        if store_failure.is_some() {
+            self.start_write(Store::retry_writes);
+        }
         status.failure = status.failure.or(store_failure.map(BroadcastFailure::Store));
         self.status_requests.drain(..).for_each(|reply| drop(reply.send(status.clone())));
         self.shared.status.send_replace(status);

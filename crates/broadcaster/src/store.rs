@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
-use std::sync::OnceLock;
+use std::path::{Path, PathBuf};
 
 use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::{Amount, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use tovana_chain::{BaseKey, StoreError, ToProtocol};
 use tovana_protocol::{BaseHeight, FormatVersion, base};
 use tovana_storage::{Batch, Database, StorageError, Table};
@@ -35,10 +35,20 @@ struct Priority {
     fee_cap: Option<u64>,
 }
 
-/// No transaction waits for a successful write, so a failure is only recorded.
+/// No transaction waits for a successful write, so a failure is only recorded, and the next write
+/// opens the file again.
 pub(crate) struct Store {
-    database: Database,
-    failure: OnceLock<String>,
+    path: PathBuf,
+    writer: Mutex<Writer>,
+    /// The last error, and whether a write has succeeded since.
+    failure: Mutex<Option<(String, bool)>>,
+}
+
+struct Writer {
+    /// `None` after an error, from which the library does not recover.
+    database: Option<Database>,
+    /// Each write includes these.
+    unsaved: BTreeMap<Txid, Broadcast>,
 }
 
 impl Store {
@@ -46,23 +56,40 @@ impl Store {
         // The records hold the secret keys of anchors.
         let directory = directory.join("broadcasts");
         DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-        let database = Database::open_or_reset(&directory.join("broadcasts.redb"))?;
-        Ok(Self { database, failure: OnceLock::new() })
+        let path = directory.join("broadcasts.redb");
+        let database = Some(Database::open_or_reset(&path)?);
+        let writer = Mutex::new(Writer { database, unsaved: BTreeMap::new() });
+        Ok(Self { path, writer, failure: Mutex::default() })
     }
 
-    pub fn get_failure(&self) -> Option<&String> {
-        self.failure.get()
+    /// Returns each failure once at least, and until a write has succeeded.
+    pub fn poll_failure(&self) -> Option<String> {
+        let mut failure = self.failure.lock();
+        let past_failure = failure.take_if(|(_, has_recovered)| *has_recovered);
+        past_failure.or_else(|| failure.clone()).map(|(message, _)| message)
+    }
+
+    /// Repeats what has failed, unless another write is running.
+    pub fn retry_writes(&self) {
+        if !self.writer.is_locked() {
+            self.write_batch(|_| Ok(()));
+        }
+    }
+
+    fn get_database(&self) -> Result<Database, StorageError> {
+        self.writer.lock().open_database(&self.path).cloned()
     }
 
     pub fn list_broadcasts(&self) -> Result<Vec<Broadcast>, StoreError> {
-        let priorities = BTreeMap::from_iter(self.database.list(PRIORITIES)?);
-        let rows = self.database.list(BROADCASTS)?.into_iter();
+        let database = self.get_database()?;
+        let priorities = BTreeMap::from_iter(database.list(PRIORITIES)?);
+        let rows = database.list(BROADCASTS)?.into_iter();
         rows.map(|(txid, record)| decode_broadcast(record, priorities.get(&txid))).collect()
     }
 
     /// Without a readable index, the wallet searches the whole chain.
     pub fn get_coin_index(&self) -> CoinIndex {
-        self.database.get(COIN_INDEX, &0).ok().flatten().unwrap_or_default()
+        self.get_database().and_then(|it| it.get(COIN_INDEX, &0)).ok().flatten().unwrap_or_default()
     }
 
     pub fn put_coin_index(&self, index: &CoinIndex) {
@@ -70,16 +97,12 @@ impl Store {
     }
 
     pub fn insert_broadcasts(&self, broadcasts: &[(Txid, Broadcast)]) {
-        self.write_batch(|batch| {
-            broadcasts.iter().try_for_each(|(txid, broadcast)| {
-                let (record, priority) = encode_broadcast(broadcast);
-                batch.put(BROADCASTS, &txid.to_protocol(), &record)?;
-                batch.put(PRIORITIES, &txid.to_protocol(), &priority)
-            })
-        });
+        self.writer.lock().unsaved.extend(broadcasts.iter().cloned());
+        self.write_batch(Batch::skip_sync);
     }
 
     pub fn remove_broadcasts(&self, txids: &[Txid]) {
+        self.writer.lock().unsaved.retain(|txid, _| !txids.contains(txid));
         self.write_batch(|batch| {
             // After a crash, the first round finds each outcome again.
             batch.skip_sync()?;
@@ -91,9 +114,43 @@ impl Store {
     }
 
     pub fn write_batch(&self, fill: impl FnOnce(&mut Batch) -> Result<(), StorageError>) {
-        if let Err(error) = self.database.write(fill) {
-            self.failure.get_or_init(|| StoreError::from(error).to_string());
+        let mut writer = self.writer.lock();
+        let result = writer.write_batch(&self.path, fill);
+        let mut failure = self.failure.lock();
+        match result {
+            Ok(()) => failure.iter_mut().for_each(|(_, has_recovered)| *has_recovered = true),
+            Err(error) => *failure = Some((StoreError::from(error).to_string(), false)),
         }
+    }
+}
+
+impl Writer {
+    fn open_database(&mut self, path: &Path) -> Result<&Database, StorageError> {
+        let database = self.database.take().map_or_else(|| Database::open_or_reset(path), Ok)?;
+        Ok(self.database.insert(database))
+    }
+
+    fn write_batch(
+        &mut self,
+        path: &Path,
+        fill: impl FnOnce(&mut Batch) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        self.open_database(path)?;
+        let database = self.database.take().expect("it has just been opened");
+        // They have a batch of their own, because `fill` may skip the sync.
+        if !self.unsaved.is_empty() {
+            database.write(|batch| {
+                self.unsaved.iter().try_for_each(|(txid, broadcast)| {
+                    let (record, priority) = encode_broadcast(broadcast);
+                    batch.put(BROADCASTS, &txid.to_protocol(), &record)?;
+                    batch.put(PRIORITIES, &txid.to_protocol(), &priority)
+                })
+            })?;
+            self.unsaved.clear();
+        }
+        database.write(fill)?;
+        self.database = Some(database);
+        Ok(())
     }
 }
 
@@ -132,6 +189,8 @@ fn decode_broadcast(record: Record, priority: Option<&Priority>) -> Result<Broad
 #[cfg(test)]
 mod tests {
     use bitcoin::{Transaction, TxIn, absolute, transaction};
+    #[cfg(target_os = "linux")]
+    use tovana_simulation::faults::{Fault, FaultInjector};
 
     use super::*;
 
@@ -139,6 +198,23 @@ mod tests {
         let (version, lock_time) =
             (transaction::Version::TWO, absolute::LockTime::from_consensus(lock_height));
         Transaction { version, lock_time, input: vec![TxIn::default()], output: Vec::new() }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_broadcast_whose_write_has_failed_is_stored_by_a_retry() {
+        let name = "store::tests::a_broadcast_whose_write_has_failed_is_stored_by_a_retry";
+        let Some(injector) = FaultInjector::preload(name) else { return };
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path()).unwrap();
+        let broadcast = Broadcast::new(Class::Move, build_transaction(1));
+        injector.arm_fault(&Fault { pattern: "write *.redb".to_owned(), call_index: 0 });
+        store.insert_broadcasts(&[(broadcast.transaction.compute_txid(), broadcast)]);
+        assert!(store.poll_failure().is_some() && store.poll_failure().is_some());
+        store.retry_writes();
+        assert!(store.poll_failure().is_some() && store.poll_failure().is_none());
+        drop(store);
+        assert_eq!(Store::open(directory.path()).unwrap().list_broadcasts().unwrap().len(), 1);
     }
 
     #[test]

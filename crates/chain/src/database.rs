@@ -14,17 +14,22 @@ pub fn rotate_full_memtable(keyspace: &Keyspace, max_memtable_bytes: u64) -> fja
     Ok(())
 }
 
-/// Whether a new copy of the files would help, unlike for a full disk or a held lock.
+/// Whether `error` shows that a file is damaged or missing. A failure of the device or of the process,
+/// such as `EIO` or a full disk, says nothing about a file's content.
+pub fn is_damaged_file(error: &io::Error) -> bool {
+    // `InvalidInput` is a seek before the start of a truncated file.
+    error.raw_os_error().is_none()
+        || matches!(
+            error.kind(),
+            ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput
+        )
+}
+
+/// As [`is_damaged_file`], for the files of a database.
 pub fn is_corruption(error: &fjall::Error) -> bool {
-    const EIO: i32 = 5;
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
-            // `InvalidInput` is a seek before the start of a truncated file.
-            matches!(error.raw_os_error(), None | Some(EIO))
-                || matches!(
-                    error.kind(),
-                    ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput
-                )
+            is_damaged_file(error)
         }
         error => !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned),
     }

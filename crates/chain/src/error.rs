@@ -26,11 +26,22 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    /// Whether a new copy of the files would help, unlike for a full disk or a held lock.
+    /// Whether the files are damaged, so that deleting them loses nothing.
     pub(crate) fn is_corruption(&self) -> bool {
         match self {
             Self::Blocks(error) => crate::is_corruption(error),
             error => matches!(error, Self::Corrupt(_)),
+        }
+    }
+
+    /// Whether a new copy of the files may help, as for corruption or a bad sector.
+    pub(crate) fn needs_new_copy(&self) -> bool {
+        const EIO: i32 = 5;
+        match self {
+            Self::Blocks(
+                fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)),
+            ) if error.raw_os_error() == Some(EIO) => true,
+            error => error.is_corruption(),
         }
     }
 }

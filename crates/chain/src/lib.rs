@@ -8,7 +8,7 @@ mod error;
 mod follower;
 mod task;
 
-pub use database::{is_corruption, remove_directory, rotate_full_memtable};
+pub use database::{is_corruption, is_damaged_file, remove_directory, rotate_full_memtable};
 pub use error::StoreError;
 pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, HALT_EVIDENCE_FILE, Heights};
 pub use task::{run_blocking, spawn_critical_task};

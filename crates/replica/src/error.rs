@@ -1,6 +1,6 @@
 //! The errors of the public interface.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 
 use tovana_api::CustodyError;
@@ -64,7 +64,7 @@ pub enum StoreError {
     /// Not a fault: the node has just caught up.
     #[error("the history index is {segment_count} segments behind the log")]
     IndexBehind { segment_count: u64 },
-    /// A failure of the index itself, which makes the replica rebuild it.
+    /// A failure of the index itself. The replica rebuilds a corrupt index.
     #[error("history index: {0}")]
     Index(Box<Self>),
     /// Not a fault: clients ask for more than the node reads at a time.
@@ -107,13 +107,18 @@ impl StoreError {
     /// Whether stored data is damaged or missing, as opposed to a failure of the device.
     pub(crate) fn is_corruption(&self) -> bool {
         match self {
-            Self::Database(error) => match &**error {
-                fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
-                    !may_be_transient(error)
-                }
-                error => tovana_chain::is_corruption(error),
-            },
+            Self::Database(error) => tovana_chain::is_corruption(error),
+            Self::Index(cause) => cause.is_corruption(),
             Self::Decode(_) | Self::Missing { .. } | Self::LostWrites { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// Whether background work has failed, for a cause that the library does not report.
+    pub(crate) fn is_poisoned(&self) -> bool {
+        match self {
+            Self::Database(cause) => matches!(**cause, fjall::Error::Poisoned),
+            Self::Index(cause) => cause.is_poisoned(),
             _ => false,
         }
     }
@@ -126,15 +131,10 @@ impl StoreError {
 }
 
 /// Whether the device or the process failed, so that `error` says nothing about a file's content.
-/// `InvalidInput` is a seek before the start of a truncated file.
 pub(crate) fn may_be_transient(error: &io::Error) -> bool {
-    let is_about_content = matches!(
-        error.kind(),
-        ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput
-    );
     // The cold store moves a corrupt file aside, so the next start finds it missing.
     let is_cold_read = error.get_ref().is_some_and(|cause| cause.is::<ColdError>());
-    is_cold_read || (error.raw_os_error().is_some() && !is_about_content)
+    is_cold_read || !tovana_chain::is_damaged_file(error)
 }
 
 /// Preserves what [`may_be_transient`] reads.

@@ -72,8 +72,12 @@ pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
     loop {
         let start = Instant::now();
         let maintain_index = |chain: &Chain| {
-            chain.index.access(|index| index.remove_undo_records(&chain.log))?;
-            chain.index.access(Index::flush)
+            let maintain = |index: &Index| index.remove_undo_records(&chain.log).and(index.flush());
+            match chain.index.access(maintain) {
+                // The log needs its syncs while the supervisor examines the index.
+                Err(StoreError::IndexDamaged) => Ok(()),
+                result => result,
+            }
         };
         if let Err(error) = chain.sync_head(maintain_index).await {
             return error;

@@ -46,9 +46,14 @@ impl State {
     ) -> Result<Self, StoreError> {
         halt::check_evidence(&directory)?;
         let store_directory = directory.join(STORE_DIRECTORY);
-        // The library panics on some corrupt files.
-        let result = std::panic::catch_unwind(|| open_store(&store_directory, genesis_hash));
-        let (store, view) = match result.unwrap_or(Err(StoreError::Corrupt("base block file"))) {
+        // The library panics on some corrupt files, and reports some failed reads as corruption.
+        let open = || {
+            let result = std::panic::catch_unwind(|| open_store(&store_directory, genesis_hash));
+            result.unwrap_or(Err(StoreError::Corrupt("base block file")))
+        };
+        let result =
+            open().or_else(|error| if error.is_corruption() { open() } else { Err(error) });
+        let (store, view) = match result {
             Err(error) if error.is_corruption() => {
                 tracing::warn!(%error, "the base block store is corrupt; downloading it again");
                 remove_directory(&store_directory)?;
@@ -92,7 +97,7 @@ impl State {
             let is_repairable = match &error {
                 StoreError::Blocks(fjall::Error::Poisoned) => {
                     *self.is_corrupt.borrow()
-                        || self.scrub_store(0).await.is_err_and(|error| error.is_corruption())
+                        || self.scrub_store(0).await.is_err_and(|error| error.needs_new_copy())
                 }
                 error => error.is_corruption(),
             };
@@ -103,7 +108,7 @@ impl State {
         }
     }
 
-    /// Starts a repair if `access` finds corruption.
+    /// Starts a repair if `access` finds corruption. The store stays in use until the new one is whole.
     pub fn access_store<T>(
         &self,
         access: impl FnOnce(&Store) -> Result<T, StoreError>,
@@ -111,7 +116,7 @@ impl State {
         let store = self.store.read();
         let result = store.as_ref().ok_or(StoreError::Corrupt("base block file")).and_then(access);
         if let Err(error) = &result
-            && error.is_corruption()
+            && error.needs_new_copy()
             && !self.is_corrupt.send_replace(true)
         {
             tracing::warn!(%error, "the base block store is corrupt; downloading it again");

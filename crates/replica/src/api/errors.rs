@@ -49,7 +49,9 @@ impl From<StoreError> for ApiError {
                 ErrorCode::Unavailable,
                 "this node cannot read its old records now; retry, or ask another node",
             ),
-            _ if error.is_corrupt_table() => Self::new(ErrorCode::Unavailable, error),
+            StoreError::Database(_) | StoreError::Index(_) => {
+                Self::new(ErrorCode::Unavailable, error)
+            }
             _ => Self::new(ErrorCode::Internal, error),
         }
     }

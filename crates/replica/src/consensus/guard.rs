@@ -132,8 +132,10 @@ async fn fetch_final_view(operator: &Operator, view: &View) -> Option<u64> {
         let subscription = operator.peers.subscribe_to_latest(*address, CERTIFICATES_PATH);
         let heads = runtime::timeout(MAX_REPORT_TIMEOUT, subscription).await.ok()?.ok()?;
         // A node with no final block sends nothing.
-        let head = runtime::timeout(FIRST_REPORT_TIMEOUT, Box::pin(heads).try_next()).await;
-        head.unwrap_or(Ok(None::<CertifiedHeader>)).ok()
+        match runtime::timeout(FIRST_REPORT_TIMEOUT, Box::pin(heads).try_next()).await {
+            Ok(head) => head.ok()?.map(Some::<CertifiedHeader>),
+            Err(_) => Some(None),
+        }
     };
     let others = view.committee.get_operators().iter().filter(|it| **it != operator.address);
     let requests = Vec::from_iter(others.map(fetch_head));

@@ -1,6 +1,7 @@
 //! Owns the [`Index`], and replaces it when it is damaged or describes another log.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
@@ -8,8 +9,9 @@ use tokio::sync::watch;
 use tovana_archive::Archive;
 use tovana_chain::remove_directory;
 
+use super::index::blame_index;
 use super::{Index, Log, open_unless_damaged};
-use crate::StoreError;
+use crate::{StoreError, run_blocking};
 
 pub struct IndexHandle {
     directory: PathBuf,
@@ -27,8 +29,7 @@ impl IndexHandle {
     pub fn open(directory: PathBuf, archive: Archive, log: &Log) -> Result<Self, StoreError> {
         let open =
             || Index::open(&directory, &archive).and_then(|it| it.rewind_to_log(log).map(|()| it));
-        // The log can replace the index, so a lasting failure of any kind counts as damage.
-        let index = match open_unless_damaged(open, |_| true)? {
+        let index = match open_unless_damaged(open, may_be_damage)? {
             Some(index) => index,
             None => {
                 tracing::warn!("rebuilding the history index");
@@ -45,14 +46,14 @@ impl IndexHandle {
         index.ok().filter(|_| !self.is_damaged()).ok_or(StoreError::IndexDamaged)
     }
 
-    /// Runs `access`, and takes any failure of the index in it for damage. The index is not replaced
+    /// Runs `access`, and records any sign of damage to the index. The index is not replaced
     /// meanwhile.
     pub fn access<T>(
         &self,
         access: impl FnOnce(&Index) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         access(&*self.lock_index()?).map_err(|error| match error {
-            StoreError::Index(cause) => {
+            StoreError::Index(cause) if may_be_damage(&cause) => {
                 self.damage.send_if_modified(|it| it.replace(*cause).is_none());
                 StoreError::IndexDamaged
             }
@@ -64,12 +65,25 @@ impl IndexHandle {
         self.damage.borrow().is_some()
     }
 
-    /// Fails if a repair has not helped, as on a full disk.
-    pub async fn wait_for_damage(&self) -> Result<(), StoreError> {
+    /// Fails if the index is intact, so that the replica opens it again, or if a repair has not helped.
+    pub async fn wait_for_damage(self: &Arc<Self>) -> Result<(), StoreError> {
         self.damage.subscribe().wait_for(Option::is_some).await.ok();
         let Some(error) = self.damage.borrow().clone() else { return Ok(()) };
+        // A full disk poisons the database too.
+        let handle = Arc::clone(self);
+        if error.is_poisoned() && !run_blocking(move || handle.has_corrupt_table()).await {
+            return Err(blame_index(error));
+        }
         tracing::warn!(%error, "the history index is damaged");
         if self.is_repair.swap(true, Ordering::Relaxed) { Err(error) } else { Ok(()) }
+    }
+
+    /// Reads every row. Blocks the thread.
+    pub(super) fn has_corrupt_table(&self) -> bool {
+        let guard = self.index.read_recursive();
+        let keyspaces = guard.iter().flat_map(|it| [&it.entries, &it.statements, &it.subjects]);
+        let result = keyspaces.flat_map(|it| it.iter()).try_for_each(|row| row.value().map(drop));
+        result.is_err_and(|error| tovana_chain::is_corruption(&error))
     }
 
     /// Deletes the directory, because the library replays a cleared keyspace's clear at each start,
@@ -83,4 +97,9 @@ impl IndexHandle {
         self.damage.send_replace(None);
         Ok(())
     }
+}
+
+/// A compaction that reads a corrupt table poisons the database.
+fn may_be_damage(error: &StoreError) -> bool {
+    error.is_corruption() || error.is_poisoned()
 }

@@ -217,8 +217,7 @@ impl Log {
     /// Makes the next [`Self::open`] verify the log, if a corrupt table may have caused the fatal
     /// `error`. A compaction that reads one poisons the database, and does not say why.
     pub fn record_failure(&self, error: &StoreError) {
-        let is_poisoned = matches!(error, StoreError::Database(cause) if matches!(**cause, fjall::Error::Poisoned));
-        if is_poisoned || error.is_corrupt_table() {
+        if error.is_poisoned() || error.is_corrupt_table() {
             let path = self.directory.with_extension(SUSPECT_EXTENSION);
             // This fails on a full disk, which needs no verification.
             write_file_atomically(&path, FileAccess::Public, |file| writeln!(file, "{error}")).ok();

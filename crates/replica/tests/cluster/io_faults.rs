@@ -13,6 +13,7 @@ use crate::retained_logs::stop_nodes_after_resumption;
 
 /// The first and the last call of each kind on each file.
 const MAX_FAULTS_PER_FILE: u64 = 2;
+const REPLACEABLE_STORES: [&str; 2] = ["base-blocks", "index"];
 
 /// Returns whether the node has reached `head` again, and stops it.
 async fn run_node(cluster: &mut Cluster, index: usize, head: &Header) -> bool {
@@ -50,11 +51,16 @@ async fn check_each_fault(
     for fault in &faults {
         fs::remove_dir_all(&directory).unwrap();
         copy_directory(&backup, &directory);
+        // A store that is deleted and created again lacks its marker.
+        let stores = REPLACEABLE_STORES.iter().map(|name| directory.join(name));
+        let markers = Vec::from_iter(stores.filter(|it| it.exists()).map(|it| it.join("marker")));
+        markers.iter().for_each(|path| fs::write(path, []).unwrap());
         injector.arm_fault(fault);
         run_node(cluster, index, head).await;
         fired_count += usize::from(injector.disarm_fault());
         assert!(run_node(cluster, index, head).await, "{fault} has lost blocks");
         assert!(list_retained_logs(&directory).unwrap().is_empty(), "{fault} counts as damage");
+        assert!(markers.iter().all(|path| path.exists()), "{fault} has deleted a store");
     }
     println!("{fired_count} of {} faults have fired", faults.len());
     assert!(fired_count > faults.len() / 2);
@@ -77,6 +83,8 @@ async fn no_failed_call_at_the_start_of_an_operator_loses_a_vote() {
     cluster.start_node(0).await;
     let head = wait_for(cluster.execute_transfers(0, 1)).await.remove(0).certified_header.header;
     cluster.stop_node(0).await;
-    fs::remove_dir_all(cluster.get_directory(0).join("log")).unwrap();
+    for name in ["log", "index"] {
+        fs::remove_dir_all(cluster.get_directory(0).join(name)).unwrap();
+    }
     check_each_fault(&injector, &mut cluster, (0, &head), "/consensus").await;
 }

@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::http::Uri;
 use axum::routing::get;
 use tokio::sync::{Semaphore, watch};
+use tovana_protocol::Parameters;
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::custody::start_server;
@@ -21,7 +22,9 @@ async fn start_proxy(url: String, reports: Arc<Semaphore>) -> String {
     let forward = async move |uri: Uri| {
         reports.add_permits(usize::from(uri.path().ends_with("votes")));
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let Ok(response) = client.get(format!("{url}{uri}")).send().await else {
+        let Ok(response) =
+            client.get(format!("{url}{}", uri.path_and_query().unwrap())).send().await
+        else {
             return Body::empty();
         };
         Body::from_stream(response.bytes_stream())
@@ -32,10 +35,12 @@ async fn start_proxy(url: String, reports: Arc<Semaphore>) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_erased_operator_votes_only_after_it_has_caught_up_with_a_live_chain() {
-    let mut cluster = Cluster::start().await;
+    // No peer has a vote of this operator to show, as after a later restart of theirs.
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    for index in 0..ERASED {
+        cluster.start_node(index).await;
+    }
     cluster.execute_transfers(0, 1).await;
-    cluster.stop_node(ERASED).await;
-    std::fs::remove_dir_all(cluster.get_directory(ERASED)).unwrap();
     let (peers, reports) = (cluster.peers.borrow().clone(), Arc::new(Semaphore::new(0)));
     let mut proxies = peers.clone();
     for peer in &mut proxies {

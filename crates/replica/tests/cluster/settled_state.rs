@@ -106,7 +106,7 @@ async fn a_watcher_that_has_jumped_counts_the_operations_of_the_whole_log() {
     let mut receipts = cluster.execute_transfers(0, 1).await;
 
     // The watcher gets no block from genesis on until it has jumped.
-    let directory = std::mem::replace(&mut cluster.peers, Default::default());
+    let directory = std::mem::take(&mut cluster.peers);
     cluster.start_node(1).await;
     let (watcher, state) = (cluster.get_replica(1), settled.state.clone());
     let (height, ledger_root) = (cluster.ledger.get_height(), state.compute_root());

@@ -145,3 +145,20 @@ fn no_undo_record_outlasts_the_sync_of_its_segments() {
         assert_eq!(stores.index.access(count_records).unwrap(), 0);
     }
 }
+
+#[test]
+fn a_failed_write_of_the_index_is_no_damage() {
+    let name = "store::undo::tests::a_failed_write_of_the_index_is_no_damage";
+    let Some(injector) = FaultInjector::preload(name) else { return };
+    let mut fixture = Fixture::new();
+    let stores = fixture.open_stores();
+    fixture.append_segments(&stores, 3).unwrap();
+    injector.arm_fault(&Fault { pattern: "write */index/0.jnl".to_owned(), call_index: 0 });
+    fixture.append_segments(&stores, 1).unwrap_err();
+    assert!(injector.disarm_fault() && !stores.index.is_damaged());
+    // The database is now poisoned, as it would be by a corrupt table.
+    stores.index.access(Index::flush).unwrap_err();
+    assert!(!stores.index.has_corrupt_table());
+    drop(stores);
+    assert_eq!(fixture.open_stores().read_counts()[0], 3);
+}
