@@ -37,7 +37,7 @@ impl Feed {
         summaries.find_map(|summary| chain.get_height(&summary.hash)).map_or(0, |height| height + 1)
     }
 
-    fn get_tip_height(&self) -> u32 {
+    pub fn get_tip_height(&self) -> u32 {
         self.0.last().map_or(0, |(summary, _)| summary.height)
     }
 

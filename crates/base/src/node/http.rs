@@ -112,6 +112,20 @@ impl PublicState {
         let run = move || (query(), permit).0;
         tokio::task::spawn_blocking(run).await.map_err(|_| HttpError::Unavailable)
     }
+
+    /// Like [`Self::run_query`], but returns only once every block that `query` can have read is on
+    /// disk. A crash would otherwise take back a confirmation that a client has counted.
+    async fn run_stored_query<T: Send + 'static>(
+        &self,
+        source: IpAddr,
+        query: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, HttpError> {
+        let (ledger, mut feed) = (Arc::clone(&self.ledger), self.feed.clone());
+        let query = move || (query(), ledger.read().get_tip_height());
+        let (result, height) = self.run_query(source, query).await?;
+        let is_stored = feed.wait_for(|feed| feed.get_tip_height() >= height).await.is_ok();
+        is_stored.then_some(result).ok_or(HttpError::Unavailable)
+    }
 }
 
 /// Runs each `GET` handler as a query, and adds [`TIP_HEIGHT_HEADER`] to its response.
@@ -131,7 +145,7 @@ pub(super) async fn offload_queries(
         response.headers_mut().insert(TIP_HEIGHT_HEADER, tip_height.into());
         response
     };
-    state.run_query(connection.source, query).await
+    state.run_stored_query(connection.source, query).await
 }
 
 #[cfg(test)]
@@ -164,5 +178,18 @@ mod tests {
         // The flood is not polled again, so a permit that it gets from here on is never released.
         let result = tokio::time::timeout(Duration::from_secs(60), other).await;
         result.expect("the submission waits for the whole flood").unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn no_query_answers_from_a_block_that_is_not_stored() {
+        let BaseConfig { genesis, finality_key, .. } = BaseConfig::for_test(Vec::new());
+        let ledger = Arc::new(RwLock::new(Ledger::new(genesis)));
+        let ((publisher, feed), user) = (watch::channel(Feed::default()), watch::channel(()).1);
+        let state = PublicState::new(Arc::clone(&ledger), feed, finality_key, user);
+        ledger.write().mine_block();
+        let mut query = Box::pin(state.run_stored_query([192, 0, 2, 1].into(), || ()));
+        assert!(tokio::time::timeout(Duration::from_millis(200), &mut query).await.is_err());
+        publisher.send_replace(Feed::default().advance_to(&ledger.read().chain));
+        query.await.unwrap();
     }
 }
