@@ -65,6 +65,9 @@ pub async fn submit_batch(
         let message = format!("batch has {count} operations; the limit is {MAX_BATCH_OPERATIONS}");
         return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
     }
+    if replica.chain.mempool.refuses_whole_batch(&operations) {
+        return Err(SubmitError::Overloaded.into());
+    }
     replica.prepare_custody(request.as_ref());
     let stream = BatchStream {
         deadline: Instant::now() + RECEIPT_TIMEOUT,

@@ -15,12 +15,14 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tovana_protocol::OperationId;
 
 use super::admission::admit_owned;
-use super::{Outcome, Waiter};
+use super::{Mempool, Outcome, Waiter};
 use crate::chain::Chain;
 use crate::{run_blocking, runtime};
 
 /// About ten transfers, and less than any vault certificate of a large committee.
 const MAX_SMALL_BYTES: usize = 1_500;
+/// An empty operation costs a hash, a waiter and a refusal, as a short transfer does.
+const MIN_OPERATION_BYTES: usize = 100;
 /// A tenth of a second of work, if each has one transfer.
 const MAX_SMALL_REQUESTS: usize = 4_096;
 /// Larger batches verify no faster.
@@ -60,6 +62,21 @@ impl Default for RequestQueue {
     }
 }
 
+impl Mempool {
+    /// Whether `operations` would share the workers, and are so short that an outcome for each would
+    /// cost far more than they have cost their sender. No batch of transfers is that short.
+    pub fn refuses_whole_batch(&self, operations: &[Vec<u8>]) -> bool {
+        let (byte_count, charged_bytes) =
+            (operations.iter().map(Vec::len).sum::<usize>(), compute_charged_bytes(operations));
+        charged_bytes > MAX_SMALL_BYTES.max(2 * byte_count)
+            && self.requests.large_jobs.available_permits() < MAX_LARGE_JOBS
+    }
+}
+
+fn compute_charged_bytes(operations: &[Vec<u8>]) -> usize {
+    operations.iter().map(|operation| operation.len().max(MIN_OPERATION_BYTES)).sum()
+}
+
 /// Returns the IDs of the operations once each is in the mempool or has an outcome. Returns `None`
 /// if it refuses the whole request unread, and then sends no outcome.
 pub(super) async fn admit_request(
@@ -67,7 +84,7 @@ pub(super) async fn admit_request(
     request: Request,
 ) -> Option<Vec<OperationId>> {
     let (queue, chain) = (&chain.mempool.requests, Arc::clone(chain));
-    let byte_count: usize = request.operations.iter().map(Vec::len).sum();
+    let byte_count = compute_charged_bytes(&request.operations);
     if byte_count > MAX_SMALL_BYTES {
         // Decoding and hashing what has no room would take the CPU time that makes room.
         if request.operations.len() > 1 && chain.mempool.is_full() {
@@ -134,4 +151,20 @@ fn admit_batch(chain: &Chain, requests: Vec<Request>) -> Vec<Vec<OperationId>> {
     let ids = requests.into_iter().map(add_request).collect();
     admit_owned(chain, batch);
     ids
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_of_short_operations_takes_only_idle_workers_and_never_the_small_queue() {
+        let mempool = Mempool::new(1_000);
+        let [empty, short, transfers] = [0, 9, 150].map(|length| vec![vec![0; length]; 100]);
+        assert!(compute_charged_bytes(&empty) > MAX_SMALL_BYTES);
+        assert!(!mempool.refuses_whole_batch(&empty));
+        let _job = mempool.requests.large_jobs.try_acquire().unwrap();
+        let batches = [&empty[..], &short, &short[..10], &transfers];
+        assert_eq!(batches.map(|it| mempool.refuses_whole_batch(it)), [true, true, false, false]);
+    }
 }
