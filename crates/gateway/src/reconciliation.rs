@@ -150,12 +150,18 @@ impl Gateway {
         let senders: Vec<_> = entries.iter().filter_map(get_sender).collect();
         let link_ids = self.store.find_links(senders.clone()).await?;
         let customer_ids = self.store.find_customers(senders).await?;
-        let mut joined = Vec::new();
+        let mut joined: Vec<ReconciliationEntry> = Vec::new();
         for (entry, found) in entries.into_iter().zip(matches) {
-            let (mut payment_id, row_index) = found.unzip();
+            let (mut payment_id, mut row_index) = found.unzip();
             payment_id = payment_id.or_else(|| debited_ids.get(&get_own_nonce(&entry)?).cloned());
             if let (EntryKind::Deposit, Some(txid)) = (entry.change.kind, entry.cause.txid) {
                 payment_id = self.store.find_deposit_id(txid).await?;
+            }
+            // The fee of an exit's key has the signed nonce, which another payment may have used.
+            if let (EntryKind::Fees, Some(txid)) = (entry.change.kind, entry.cause.txid) {
+                let exit = joined.last().filter(|it| it.txid == Some(txid));
+                (payment_id, row_index) =
+                    (exit.and_then(|it| it.payment_id.clone()), exit.map(|it| it.row_index));
             }
             let sender = get_sender(&entry);
             payment_id = payment_id.or_else(|| link_ids.get(&sender?).cloned());
