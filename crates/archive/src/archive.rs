@@ -2,19 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use tovana_protocol::NetworkId;
 
-use crate::backend::{Backend, BackendResult, READ_TIMEOUT, TRANSFER_TIMEOUT};
+use crate::backend::{Backend, BackendError, BackendResult, READ_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::pack::{PackBuilder, Table};
 use crate::{Config, PackId};
 
@@ -36,12 +37,20 @@ pub enum ArchiveError {
         "cannot read {path} in archive {location}: {cause}; check that the archive is reachable, \
          or restore the file"
     )]
-    Read { location: String, path: String, cause: String },
+    Read {
+        location: String,
+        path: String,
+        cause: String,
+        /// Every location has answered that it has no such file.
+        is_absent: bool,
+    },
     #[error(
         "cannot write {path} in archive {location}: {cause}; check that the archive exists, and \
          is writable and not full"
     )]
     Write { location: String, path: String, cause: String },
+    #[error("cannot list the archived files: {0}")]
+    Listing(String),
     #[error("the archive has more reads than it can serve in time")]
     Busy,
     #[error("archived file {0} does not have the expected format")]
@@ -52,18 +61,34 @@ pub enum ArchiveError {
     Incomplete,
 }
 
+impl ArchiveError {
+    /// Whether every location has answered that it lacks the file.
+    pub fn is_absent(&self) -> bool {
+        matches!(self, Self::Read { is_absent: true, .. })
+    }
+}
+
 /// One directory of an archive. Cheap to clone.
 #[derive(Clone)]
 pub struct Archive {
     shared: Arc<Shared>,
     directory: Arc<str>,
     faults: Arc<Mutex<BTreeMap<PackId, ArchiveError>>>,
+    /// Set when a repair has found a file absent from a copy, which may then lack others.
+    pub(crate) has_restored_file: Arc<AtomicBool>,
 }
 
 struct Shared {
     config: Config,
     network_id: NetworkId,
+    data_directory: PathBuf,
+    /// The copies, and then the locations that an earlier configuration or release may have used.
+    /// Those are only read, and only if no copy has a file.
     backends: Vec<Backend>,
+    copy_count: usize,
+    /// Whether the last copy is on the mirror.
+    has_mirror_copy: bool,
+    is_mirror_writable: AtomicBool,
     /// The copy that was read last, so that only one read waits for a copy that has stopped.
     preferred_index: AtomicUsize,
     readers: Semaphore,
@@ -101,12 +126,14 @@ impl Archive {
         config.validate()?;
         let mut backends: Vec<_> =
             config.locations.iter().map(Backend::from_location).collect::<Result<_, _>>()?;
-        if backends.is_empty() {
-            backends.push(Backend::from_parent(data_directory));
-        }
-        if backends.len() == 1 {
-            backends.extend(mirror_directory.map(Backend::from_parent));
-        }
+        let mut sources = Vec::from_iter(backends.iter().filter_map(Backend::find_legacy_location));
+        let list = if backends.is_empty() { &mut backends } else { &mut sources };
+        list.push(Backend::from_parent(data_directory));
+        let has_mirror_copy = backends.len() == 1 && mirror_directory.is_some();
+        let list = if has_mirror_copy { &mut backends } else { &mut sources };
+        list.extend(mirror_directory.map(Backend::from_parent));
+        let copy_count = backends.len();
+        backends.append(&mut sources);
         // The library admits no item that is larger than a shard.
         let mut options = quick_cache::OptionsBuilder::new();
         options.shards(2).estimated_items_capacity(1_024).weight_capacity(MAX_CACHED_BYTES);
@@ -114,18 +141,42 @@ impl Archive {
         let shared = Arc::new(Shared {
             config: config.clone(),
             network_id,
+            data_directory: data_directory.to_owned(),
             backends,
+            copy_count,
+            has_mirror_copy,
+            is_mirror_writable: AtomicBool::new(true),
             preferred_index: AtomicUsize::new(0),
             readers: Semaphore::new(MAX_WAITING_READERS),
             cache: Cache::with_options(options, ByteWeighter, <_>::default(), <_>::default()),
         });
-        Ok(Self { shared, directory: "log".into(), faults: Arc::default() })
+        let (faults, has_restored_file) = Default::default();
+        Ok(Self { shared, directory: "log".into(), faults, has_restored_file })
     }
 
     /// Returns another directory of the same copies, with no recorded fault.
     #[must_use]
     pub fn open_directory(&self, directory: &str) -> Self {
-        Self { shared: self.shared.clone(), directory: directory.into(), faults: Arc::default() }
+        let (faults, has_restored_file) = Default::default();
+        Self { shared: self.shared.clone(), directory: directory.into(), faults, has_restored_file }
+    }
+
+    /// Returns the same directory, with no recorded fault.
+    #[must_use]
+    pub fn with_separate_faults(&self) -> Self {
+        self.open_directory(&self.directory)
+    }
+
+    /// While `is_writable` is false, writes and repairs leave out the copy on the mirror. A
+    /// [`Verifier`](crate::Verifier) fills it afterwards.
+    pub fn set_mirror_writable(&self, is_writable: bool) {
+        self.shared.is_mirror_writable.store(is_writable, Ordering::Relaxed);
+    }
+
+    /// Forgets the faults of files that no location has, and returns whether there were any. It is
+    /// for an owner that recomputes such files, and may no longer name them.
+    pub fn remove_absent_faults(&self) -> bool {
+        self.faults.lock().extract_if(.., |_, error| error.is_absent()).count() > 0
     }
 
     pub fn get_config(&self) -> &Config {
@@ -149,15 +200,24 @@ impl Archive {
     pub fn scrub_pack(&self, id: PackId) -> Result<bool, ArchiveError> {
         let scrub = async {
             let (path, mut valid_bytes, mut failures) = (self.build_path(id), None, Vec::new());
-            for backend in &self.shared.backends {
+            let (copy_count, mut bad_copy_count) = (self.list_copies().len(), 0);
+            for (index, backend) in self.shared.backends.iter().enumerate() {
+                if index >= copy_count && valid_bytes.is_some() {
+                    break;
+                }
                 match read_file(backend, &path, id).await {
                     Ok(bytes) => valid_bytes = Some(bytes),
-                    Err(cause) => failures.push((backend, build_read_error(backend, &path, cause))),
+                    Err(error) => failures.push((backend, error)),
+                }
+                if index + 1 == copy_count {
+                    bad_copy_count = failures.len();
                 }
             }
-            for (backend, error) in &failures {
-                let bytes = valid_bytes.clone().ok_or_else(|| error.clone())?;
-                self.write_copy(backend, id, bytes).await?;
+            let bytes = valid_bytes.ok_or_else(|| merge_failures(&path, &failures, copy_count))?;
+            for (backend, error) in &failures[..bad_copy_count] {
+                self.has_restored_file.fetch_or(error.is_absent, Ordering::Relaxed);
+                self.write_copy(backend, id, bytes.clone()).await?;
+                let error = build_read_error(backend, &path, error, false);
                 tracing::warn!("repaired an archived file from another copy: {error}");
             }
             Ok(!failures.is_empty())
@@ -173,19 +233,59 @@ impl Archive {
     /// Returns once every copy is durable, and has been read back.
     pub(crate) fn write_pack(&self, builder: PackBuilder) -> Result<PackId, ArchiveError> {
         let (id, bytes) = builder.finish();
-        let writes = self.shared.backends.iter().map(|it| self.write_copy(it, id, bytes.clone()));
-        block_on(futures::future::join_all(writes)).into_iter().collect::<Result<(), _>>()?;
+        let writes = self.list_copies().iter().map(|it| self.write_copy(it, id, bytes.clone()));
+        block_on(join_all(writes)).into_iter().collect::<Result<(), _>>()?;
         Ok(id)
     }
 
     pub(crate) fn delete_pack(&self, id: PackId) -> Result<(), ArchiveError> {
         let path = self.build_path(id);
-        for backend in &self.shared.backends {
+        for backend in self.list_copies() {
             block_on(backend.delete_file(&path))
                 .map_err(|cause| build_write_error(backend, &path, cause))?;
         }
         self.faults.lock().remove(&id);
         Ok(())
+    }
+
+    /// Lists the copies that are written now.
+    fn list_copies(&self) -> &[Backend] {
+        &self.shared.backends[..self.shared.copy_count - usize::from(self.is_mirror_excluded())]
+    }
+
+    pub(crate) fn is_mirror_excluded(&self) -> bool {
+        self.shared.has_mirror_copy && !self.shared.is_mirror_writable.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn list_copy_names(&self) -> Vec<String> {
+        self.shared.backends[..self.shared.copy_count].iter().map(Backend::to_string).collect()
+    }
+
+    pub(crate) fn get_data_directory(&self) -> &Path {
+        &self.shared.data_directory
+    }
+
+    /// Whether every copy has a file of this name. Fails if a copy does not answer.
+    pub(crate) fn has_file(&self, id: PackId) -> Result<bool, ArchiveError> {
+        let (path, copies) = (self.build_path(id), self.list_copies());
+        let results = block_on(join_all(copies.iter().map(|copy| copy.read_size(&path))));
+        copies.iter().zip(results).try_fold(true, |has_file, (copy, result)| match result {
+            Ok(_) => Ok(has_file),
+            Err(error) if error.is_absent => Ok(false),
+            Err(error) => Err(build_read_error(copy, &path, &error, false)),
+        })
+    }
+
+    /// Whether every copy has the file's table and its full length. It reads no block.
+    pub(crate) async fn is_complete(&self, id: PackId) -> bool {
+        let path = &self.build_path(id);
+        let check_copy = async |copy: &Backend| {
+            let bytes = copy.read_range(path, id.get_table_range(), READ_TIMEOUT).await.ok()?;
+            let table = id.verify_table(&bytes)?;
+            let end = table.get_byte_range(id, 0..table.count_blocks()).end;
+            (copy.read_size(path).await.ok()? >= end).then_some(())
+        };
+        join_all(self.list_copies().iter().map(&check_copy)).await.iter().all(Option::is_some)
     }
 
     pub(crate) fn list_faulty_packs(&self) -> Vec<PackId> {
@@ -250,23 +350,27 @@ impl Archive {
         verify: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, ArchiveError> {
         let Shared { backends, preferred_index, .. } = &*self.shared;
-        let (path, first_index) = (self.build_path(id), preferred_index.load(Ordering::Relaxed));
-        let mut index = first_index;
-        loop {
+        let (path, copy_count) = (self.build_path(id), self.list_copies().len());
+        let first_index = preferred_index.load(Ordering::Relaxed) % copy_count;
+        let mut failures: Vec<(&Backend, _)> = Vec::new();
+        for index in
+            (first_index..copy_count).chain(0..first_index).chain(copy_count..backends.len())
+        {
             let result = backends[index].read_range(&path, range.clone(), READ_TIMEOUT).await;
-            let error = match result.and_then(|bytes| Ok(verify(bytes).ok_or(CHECKSUM_MISMATCH)?)) {
+            match result.and_then(|bytes| Ok(verify(bytes).ok_or(CHECKSUM_MISMATCH)?)) {
                 Ok(value) => {
+                    if let Some((backend, error)) = failures.first() {
+                        self.record_fault(id, build_read_error(backend, &path, error, false));
+                    }
                     preferred_index.store(index, Ordering::Relaxed);
                     return Ok(value);
                 }
-                Err(cause) => build_read_error(&backends[index], &path, cause),
-            };
-            self.record_fault(id, error.clone());
-            index = (index + 1) % backends.len();
-            if index == first_index {
-                return Err(error);
+                Err(error) => failures.push((&backends[index], error)),
             }
         }
+        let error = merge_failures(&path, &failures, copy_count);
+        self.record_fault(id, error.clone());
+        Err(error)
     }
 
     async fn write_copy(
@@ -308,10 +412,28 @@ async fn read_file(backend: &Backend, path: &str, id: PackId) -> BackendResult<B
     Ok([table_bytes, body].concat().into())
 }
 
-fn build_read_error(backend: &Backend, path: &str, cause: String) -> ArchiveError {
-    ArchiveError::Read { location: backend.to_string(), path: path.to_owned(), cause }
+fn build_read_error(
+    backend: &Backend,
+    path: &str,
+    error: &BackendError,
+    is_absent: bool,
+) -> ArchiveError {
+    let (location, path, cause) = (backend.to_string(), path.to_owned(), error.cause.clone());
+    ArchiveError::Read { location, path, cause, is_absent }
 }
 
-fn build_write_error(backend: &Backend, path: &str, cause: String) -> ArchiveError {
-    ArchiveError::Write { location: backend.to_string(), path: path.to_owned(), cause }
+/// Describes the failures of all locations, of which the first is a copy. It prefers one that says
+/// more than that the file is absent.
+fn merge_failures(
+    path: &str,
+    failures: &[(&Backend, BackendError)],
+    copy_count: usize,
+) -> ArchiveError {
+    let copies = &failures[..copy_count];
+    let (backend, error) = copies.iter().find(|(_, error)| !error.is_absent).unwrap_or(&copies[0]);
+    build_read_error(backend, path, error, failures.iter().all(|(_, error)| error.is_absent))
+}
+
+fn build_write_error(backend: &Backend, path: &str, error: BackendError) -> ArchiveError {
+    ArchiveError::Write { location: backend.to_string(), path: path.to_owned(), cause: error.cause }
 }

@@ -1,11 +1,12 @@
 //! Where a node archives history, and when.
 
+use std::os::unix::fs::MetadataExt as _;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
 use crate::ArchiveError;
-use crate::backend::Backend;
+use crate::backend::{Backend, DEFAULT_PREFIX, parse_prefix};
 
 /// A chunk is built in memory, and a segment has up to 128 KiB.
 const MAX_CHUNK_SEGMENTS: u64 = 4_096;
@@ -21,11 +22,38 @@ pub struct Config {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", try_from = "LocationTable")]
 pub enum Location {
     /// The node never creates it, because a missing one may be on a volume that is not mounted.
     Directory(PathBuf),
     S3(S3Location),
+}
+
+/// As a struct, it names an unknown key, such as an option that follows the table in the file.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LocationTable {
+    directory: Option<PathBuf>,
+    s3: Option<S3Location>,
+}
+
+impl TryFrom<LocationTable> for Location {
+    type Error = &'static str;
+
+    fn try_from(table: LocationTable) -> Result<Self, Self::Error> {
+        match (table.directory, table.s3) {
+            (Some(directory), None) => Ok(Self::Directory(directory)),
+            (None, Some(location)) => Ok(Self::S3(location)),
+            _ => Err("an [[archive]] table needs either `directory` or `s3`, and not both"),
+        }
+    }
+}
+
+/// Equal for two spellings of one location.
+#[derive(PartialEq)]
+enum Identity {
+    Directory { device: u64, inode: u64 },
+    S3 { endpoint: url::Url, bucket: String, prefix: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,9 +94,46 @@ impl Config {
         }
         Ok(())
     }
+
+    /// Fails if two copies are one location. It accesses each directory, so a start leaves it out.
+    pub fn check_distinct_copies(
+        &self,
+        mirror_directory: Option<&Path>,
+    ) -> Result<(), ArchiveError> {
+        let mirror = mirror_directory.filter(|_| self.locations.len() == 1);
+        let mirror = mirror.map(|parent| Location::Directory(parent.join(DEFAULT_PREFIX)));
+        let mut copies = Vec::new();
+        for location in self.locations.iter().chain(&mirror) {
+            let Some(identity) = location.find_identity() else { continue };
+            let name = Backend::from_location(location)?.to_string();
+            if let Some((_, other)) = copies.iter().find(|(other, _)| *other == identity) {
+                return Err(ArchiveError::Config(format!(
+                    "archive {other} and archive {name} are the same location; expected one for \
+                     each copy"
+                )));
+            }
+            copies.push((identity, name));
+        }
+        Ok(())
+    }
 }
 
 impl Location {
+    /// Returns `None` if the location is missing or invalid.
+    fn find_identity(&self) -> Option<Identity> {
+        Some(match self {
+            Self::Directory(path) => {
+                let metadata = path.metadata().ok()?;
+                Identity::Directory { device: metadata.dev(), inode: metadata.ino() }
+            }
+            Self::S3(S3Location { endpoint, bucket, prefix, .. }) => Identity::S3 {
+                endpoint: endpoint.trim_end_matches('/').parse().ok()?,
+                bucket: bucket.clone(),
+                prefix: parse_prefix(prefix).ok()?.into(),
+            },
+        })
+    }
+
     /// Makes its path relative to the directory of `config_file`, unless it is absolute.
     #[must_use]
     pub fn resolve_path(mut self, config_file: &Path) -> Self {

@@ -5,6 +5,7 @@
 //! [`ArchiveError`] and never a wrong answer.
 //!
 //! - [`Archive`] writes, reads and repairs files, in one or more copies.
+//! - [`Verifier`] shows that every copy has every file, and [`Scrubber`] finds corrupt ones.
 //! - [`ChunkTree`] names the files of a log, and proves its segments.
 //! - [`SortedRuns`] names the files of an index, and scans it by range.
 //!
@@ -20,6 +21,7 @@ mod rows;
 mod runs;
 mod scrubber;
 mod stream;
+mod verifier;
 
 pub use archive::{Archive, ArchiveError};
 pub use chunk_tree::{ChunkTree, join_peaks};
@@ -28,3 +30,4 @@ pub use pack::PackId;
 pub use rows::Row;
 pub use runs::{IndexEntry, Order, SortedRuns};
 pub use scrubber::Scrubber;
+pub use verifier::Verifier;

@@ -122,7 +122,11 @@ impl SortedRuns {
             return Ok(Some(next));
         }
         // The directory outlasts the stored count, so a repetition after a kill can still read it.
-        let (directory, end) = (run.read_directory(archive)?, run.pack_count as usize);
+        let (directory, end) = match run.read_directory(archive) {
+            // This value is older than the archive, as after a restored backup.
+            Err(error) if error.is_absent() => return Ok(Some(next)),
+            result => (result?, run.pack_count as usize),
+        };
         run.pack_count = run.pack_count.saturating_sub(MAX_DELETED_PACKS);
         let packs = &directory[run.pack_count as usize..end];
         packs.iter().try_for_each(|(_, pack)| archive.delete_pack(*pack))?;
@@ -130,9 +134,10 @@ impl SortedRuns {
         Ok(Some(next))
     }
 
-    /// Counts the files that scans read.
+    /// Counts the files that scans read, or will read once the running merge has ended.
     pub fn count_packs(&self) -> u64 {
-        self.runs.iter().map(|run| run.pack_count + 1).sum()
+        let merged_count = self.merge.as_ref().map_or(0, |merge| merge.written_packs.len() as u64);
+        self.runs.iter().map(|run| run.pack_count + 1).sum::<u64>() + merged_count
     }
 
     /// Returns one of the files that [`Self::count_packs`] counts.
@@ -150,7 +155,7 @@ impl SortedRuns {
                 std::cmp::Ordering::Greater => index -= run.pack_count + 1,
             }
         }
-        Ok(None)
+        Ok(self.merge.as_ref().and_then(|merge| Some(merge.written_packs.get(index as usize)?.1)))
     }
 
     /// Takes the oldest runs, so that levels never ascend along the positions.

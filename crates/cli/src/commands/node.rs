@@ -269,6 +269,15 @@ fn check_directories(config: &Config) -> anyhow::Result<()> {
         access(path, Access::WRITE_OK | Access::EXEC_OK)
             .with_context(|| format!("{name}: cannot write to {}", path.display()))?;
     }
+    config.archive.check_distinct_copies(config.mirror_directory.as_deref())?;
+    if let (Some(mirror), Ok(data)) = (&config.mirror_directory, data_directory.canonicalize()) {
+        ensure!(
+            !mirror.canonicalize()?.starts_with(&data),
+            "mirror_dir {} resolves to a path inside data_dir {}, and would be lost with it",
+            mirror.display(),
+            data.display()
+        );
+    }
     if let Some(volume) = ancestor.map(statvfs).transpose()? {
         let volume_mib = volume.f_blocks.saturating_mul(volume.f_frsize) >> 20;
         let reserve_mib = config.disk_reserve_bytes >> 20;
