@@ -1,8 +1,10 @@
 //! The second copy: on a volume that may be full, failing, unmounted or unresponsive.
 
 use std::io;
+use std::os::unix::fs::MetadataExt as _;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{self, Receiver};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -45,6 +47,10 @@ pub(super) struct Mirror {
     owner: (NetworkId, Address),
     is_mountable: bool,
     pub status: Mutex<Status>,
+    /// How often `status` has become [`Status::Complete`].
+    pub fill_count: AtomicU64,
+    /// The device and the inode of the root at the last check.
+    root_id: Mutex<Option<(u64, u64)>>,
     /// Operations that have timed out. While one runs, others fail at once.
     stalled_threads: Mutex<Vec<JoinHandle<()>>>,
 }
@@ -59,7 +65,8 @@ pub(super) struct Operation<'a, T> {
 impl Mirror {
     pub fn new(MirrorConfig { disk, owner, is_mountable }: MirrorConfig) -> Self {
         let (volume, status) = (Arc::new(Volume::new(disk)), Mutex::new(Status::Incomplete));
-        Self { volume, owner, is_mountable, status, stalled_threads: Mutex::default() }
+        let (fill_count, root_id, stalled_threads) = Default::default();
+        Self { volume, owner, is_mountable, status, fill_count, root_id, stalled_threads }
     }
 
     pub fn get_root(&self) -> &Path {
@@ -129,10 +136,21 @@ impl Mirror {
         {
             return self.mark_unavailable(error.into());
         }
+        let is_replaced = self.update_root_id();
         let mut status = self.status.lock();
-        if let Status::Unavailable(_) = *status {
+        if is_replaced || matches!(*status, Status::Unavailable(_)) {
             *status = Status::Incomplete;
         }
+    }
+
+    /// Returns whether the root is another directory than at the last call. A volume that is mounted
+    /// over a filled mount point has the same owner record, and lacks the newer records.
+    fn update_root_id(&self) -> bool {
+        let read_id = |volume: &Volume, _: &Path| {
+            Ok(volume.disk.get_root().metadata().ok().map(|it| (it.dev(), it.ino())))
+        };
+        let id = self.start_operation(Path::new(""), read_id).wait(READ_TIMEOUT);
+        id.is_ok_and(|id| std::mem::replace(&mut *self.root_id.lock(), id) != id)
     }
 
     fn initialize(&self, may_be_empty: bool) -> Result<(), StoreError> {

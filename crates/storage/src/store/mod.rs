@@ -11,6 +11,7 @@ mod volume;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::watch;
@@ -237,6 +238,12 @@ impl Store {
 
     pub fn get_mirror_root(&self) -> Option<&Path> {
         self.0.mirror.as_ref().map(Mirror::get_root)
+    }
+
+    /// Grows each time that a new or returned mirror has got every record. What others keep on its
+    /// volume must then be compared too.
+    pub fn count_mirror_fills(&self) -> u64 {
+        self.0.mirror.as_ref().map_or(0, |mirror| mirror.fill_count.load(Ordering::Relaxed))
     }
 
     /// Fails while a record is lost, or its primary copy is known to be bad.

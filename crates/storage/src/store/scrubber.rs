@@ -133,6 +133,7 @@ fn complete_copies(
     }
     let mut status = mirror.status.lock();
     if is_complete && matches!(*status, Status::Incomplete) {
+        mirror.fill_count.fetch_add(1, Ordering::Relaxed);
         *status = Status::Complete;
     }
     Ok(())
