@@ -16,6 +16,7 @@ use tovana_storage::{Database, Store, Table};
 use tovana_transport::Metrics;
 use tovana_transport::peer::Peers;
 
+use crate::completeness::Completeness;
 use crate::cosign::{Cosigner, GraphStore};
 use crate::disk_space::{DiskSpace, check_reserve_size};
 use crate::dispute::Channels;
@@ -130,6 +131,7 @@ pub struct Shared {
     pub peers: Peers,
     pub metrics: Metrics,
     pub health: Health,
+    pub(crate) completeness: Completeness,
     /// Held while a membership change runs, from its first check until its action is final.
     pub membership_lock: Arc<tokio::sync::Mutex<()>>,
     pub fronting_offers: FrontingOffers,
@@ -210,6 +212,7 @@ impl Guard {
             peers,
             metrics: Metrics::new("service_restarts"),
             health: Health::default(),
+            completeness: Completeness::default(),
             membership_lock: Arc::default(),
             side_chain,
             segments,

@@ -5,6 +5,7 @@
 //! runs in another process. Whatever comes from there is in [`side_chain`] or is an offer, and is
 //! not trusted.
 
+mod completeness;
 pub mod cosign;
 pub mod disk_space;
 pub mod dispute;

@@ -26,8 +26,8 @@ use crate::{Context, NodeKind};
 pub struct NodeStatus {
     pub address: Address,
     pub network_id: NetworkId,
-    /// The node has caught up with both ledgers, votes if it is a seated operator, and has no
-    /// failing duty.
+    /// The node has caught up with both ledgers, votes if it is a seated operator, holds every copy
+    /// in full, and has no failing duty.
     pub is_ready: bool,
     pub unready_reason: Option<String>,
     pub is_voting: bool,
@@ -135,12 +135,13 @@ impl Context {
             (self.is_settlement_behind(&self.settlement.get_view()), "settlement is catching up"),
             (self.has_channel_before_snapshot(), "replaying the history of its old channels"),
             (!replica.is_current, "catching up with the side ledger, or no quorum is up"),
-            (self.channels.backups.is_restoring(), "restoring the backups that it holds for peers"),
             (replica.is_rebuilding_history, "rebuilding the history"),
             (must_vote && !replica.is_voting, "seated, but not exchanging votes"),
+            (!replica.is_history_complete, "completing its log, or verifying the log's archive"),
         ]
         .into_iter()
         .find_map(|(applies, reason)| applies.then_some(reason))
+        .or_else(|| self.find_incomplete_copy())
     }
 
     pub async fn fetch_status(&self) -> NodeStatus {

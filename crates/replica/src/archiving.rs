@@ -4,10 +4,11 @@
 //! after a kill the same files are uploaded again. An upload holds no lock, and so delays no rollback.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tovana_archive::{Archive, ArchiveError, Scrubber};
+use tovana_archive::{Archive, ArchiveError, Scrubber, Verifier};
 use tovana_ledger::Queries as _;
 
 use crate::chain::Chain;
@@ -22,14 +23,28 @@ const MERGE_STEPS_PER_CHUNK: usize = 8;
 pub struct ArchiveStatus {
     archiver: Mutex<Option<ArchiveError>>,
     scrubber: Mutex<Option<ArchiveError>>,
+    /// Whether every copy is known to have every file.
+    is_complete: AtomicBool,
+}
+
+/// Checks the files of the log or of the index.
+struct Checker {
+    verifier: Verifier,
+    scrubber: Scrubber,
 }
 
 impl Chain {
     pub fn check_archive(&self) -> Result<(), ArchiveError> {
         self.log.archive.check_faults()?;
         self.index.archive.check_faults()?;
-        let ArchiveStatus { archiver, scrubber } = &self.archive_status;
+        let ArchiveStatus { archiver, scrubber, .. } = &self.archive_status;
         [archiver, scrubber].iter().find_map(|error| error.lock().clone()).map_or(Ok(()), Err)
+    }
+
+    /// Whether the log has no gap, and every copy of the archive is known to have every file.
+    pub fn is_history_complete(&self) -> bool {
+        self.log.get_extent().gap.is_none()
+            && self.archive_status.is_complete.load(Ordering::Relaxed)
     }
 
     /// Whether the first `segment_count` segments have settled, and have left the window.
@@ -85,23 +100,46 @@ pub async fn archive_history(chain: Arc<Chain>) -> StoreError {
 
 /// Returns only if the index is damaged.
 pub async fn scrub_archive(chain: Arc<Chain>) -> StoreError {
+    let status = &chain.archive_status;
+    status.is_complete.store(!has_first_chunk(&chain), Ordering::Relaxed);
     wait_for_first_chunk(&chain).await;
-    let archives = [&chain.log.archive, &chain.index.archive];
-    let mut scrubbers = archives.map(|archive| Scrubber::new(archive.clone(), rand::random()));
+    let reader = Arc::clone(&chain);
+    let mut checkers = run_blocking(move || {
+        [(&reader.log.archive, "archived-log"), (&reader.index.archive, "archived-index")].map(
+            |(archive, name)| Checker {
+                verifier: Verifier::open(archive.clone(), name, rand::random()),
+                scrubber: Scrubber::new(archive.clone(), rand::random()),
+            },
+        )
+    })
+    .await;
     loop {
         let reader = Arc::clone(&chain);
         let result;
-        (result, scrubbers) =
-            run_blocking(move || (scrub_next_parts(&reader, &mut scrubbers), scrubbers)).await;
+        (result, checkers) =
+            run_blocking(move || (check_next_parts(&reader, &mut checkers), checkers)).await;
+        let delays = checkers.iter().map(|it| it.scrubber.get_delay());
+        let mut delay = delays.min().unwrap_or_default();
+        if matches!(result, Ok(_) | Err(StoreError::Archive(ArchiveError::Incomplete)))
+            && checkers.iter().any(|it| it.verifier.is_in_pass())
+        {
+            delay = Duration::ZERO;
+        }
         match result {
-            Ok(()) => record_error(&chain.archive_status.scrubber, None),
-            Err(StoreError::Archive(error)) => {
-                record_error(&chain.archive_status.scrubber, Some(error));
+            Ok(is_complete) => {
+                status.is_complete.store(is_complete, Ordering::Relaxed);
+                record_error(&status.scrubber, None);
             }
+            Err(StoreError::Archive(error)) => record_error(&status.scrubber, Some(error)),
             Err(error) => return error,
         }
-        runtime::sleep(scrubbers[0].get_delay().min(scrubbers[1].get_delay())).await;
+        runtime::sleep(delay).await;
     }
+}
+
+fn has_first_chunk(chain: &Chain) -> bool {
+    let chunk_segments = chain.log.get_chunks().get_chunk_range(0).end;
+    chain.log.get_extent().segment_count >= chunk_segments
 }
 
 async fn wait_for_first_chunk(chain: &Chain) {
@@ -189,15 +227,40 @@ async fn archive_log_chunk(chain: &Arc<Chain>) -> Result<bool, StoreError> {
     Ok(true)
 }
 
-fn scrub_next_parts(chain: &Chain, [log, index]: &mut [Scrubber; 2]) -> Result<(), StoreError> {
-    let (chunks, archived) = (chain.log.get_chunks(), get_archived_index(chain)?);
-    let results = [
-        log.run_step(chunks.count_chunks(), |part| chunks.list_packs(&chain.log.archive, part)),
-        index.run_step(archived.count_parts(), |part| {
-            archived.list_packs(&chain.index.archive, part)
-        }),
-    ];
-    Ok(results.into_iter().collect::<Result<(), _>>()?)
+/// Returns whether every copy has every file.
+fn check_next_parts(chain: &Chain, [log, index]: &mut [Checker; 2]) -> Result<bool, StoreError> {
+    let (chunks, archive) = (chain.log.get_chunks(), chain.log.archive.clone());
+    let count = chunks.count_chunks();
+    let list_packs = move |part| chunks.list_packs(&archive, part);
+    let log_result = log.verifier.run_step(count, list_packs.clone());
+    let log_scrub = log.scrubber.run_step(count, list_packs);
+
+    // Only a pass shows whether the current index still names an absent file.
+    if chain.index.archive.remove_absent_faults() {
+        index.verifier.request_full_pass();
+    }
+    let (archived, archive) = (get_archived_index(chain)?, chain.index.archive.clone());
+    let count = archived.count_parts();
+    let list_packs = move |part| archived.list_packs(&archive, part);
+    let index_result = index.verifier.run_step(count, list_packs.clone());
+    if let Err(error) = &index_result
+        && error.is_absent()
+        && matches!((&log_result, &log_scrub), (Ok(true), Ok(())))
+    {
+        // The index is older than the archive, as after a restored backup: later merges have deleted
+        // its files. The log is whole, so the volume is mounted and a rebuild can succeed.
+        let cause = Box::new(error.clone().into());
+        return chain.index.access(|_| Err(StoreError::Index(cause)));
+    }
+    let index_scrub = index.scrubber.run_step(count, list_packs);
+
+    let results = [log_result, index_result, log_scrub.map(|()| true), index_scrub.map(|()| true)];
+    // A failure that needs a pause comes before a fill, which needs none.
+    let errors = results.iter().filter_map(|result| result.as_ref().err());
+    match errors.min_by_key(|error| matches!(error, ArchiveError::Incomplete)) {
+        Some(error) => Err(error.clone().into()),
+        None => Ok(results.iter().all(|result| matches!(result, Ok(true)))),
+    }
 }
 
 fn get_archived_index(chain: &Chain) -> Result<Arc<ArchivedIndex>, StoreError> {

@@ -201,6 +201,11 @@ impl Replica {
         self.chain.is_rebuilding_history()
     }
 
+    /// Whether the log has no gap, and every copy of the archive is known to have every file.
+    pub fn is_history_complete(&self) -> bool {
+        self.chain.is_history_complete()
+    }
+
     /// Fails while history cannot be archived, or an archived file is known to be unreadable.
     pub fn check_archive(&self) -> Result<(), StoreError> {
         Ok(self.chain.check_archive()?)

@@ -68,7 +68,7 @@ async fn wait_for_swept_vault(devnet: &Devnet, node: NodeId, index: VaultIndex) 
 }
 
 /// Returns the funding transaction of a registered vault.
-async fn sign_deposit(devnet: &Devnet) -> Result<bitcoin::Transaction> {
+pub async fn sign_deposit(devnet: &Devnet) -> Result<bitcoin::Transaction> {
     let client = Client::new(devnet.network.clone())?;
     let keys = devnet.config.get_accounts().derive_account_keys(1);
     let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(10 * DEPOSIT_AMOUNT));

@@ -17,10 +17,11 @@ use anyhow::anyhow;
 use axum::Router;
 use backon::{BackoffBuilder as _, ExponentialBuilder};
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt as _, StreamExt};
 use rand::seq::SliceRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tovana_bridge::presign::{BatchGraph, Config, MAX_MESSAGE_BYTES, Record, Reservation, Signer};
 use tovana_chain::ToBitcoin as _;
 use tovana_dispute::FinalizedChain as _;
@@ -32,6 +33,7 @@ use tovana_transport::run_blocking;
 use super::build_config;
 use super::environment::get_roster;
 use super::workers::run_job;
+use crate::completeness::DataKind;
 use crate::dispute::{ChainView, build_blocking_route};
 use crate::health::Duty;
 use crate::peer::PeerRequest;
@@ -42,6 +44,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(20);
+/// Hides the round trips. Each fetch holds one batch in memory.
+const CONCURRENT_FETCHES: usize = 4;
 const RETRY_BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(MIN_RETRY_DELAY)
     .with_max_delay(MAX_RETRY_DELAY)
@@ -122,17 +126,32 @@ pub(super) async fn scan_for_missing_graphs(guard: Guard) -> anyhow::Result<()> 
     let mut intervals = RETRY_BACKOFF.with_max_delay(MAX_SCAN_INTERVAL).build();
     let mut restores = guard.store.subscribe_to_restores();
     restores.mark_changed();
+    let (mut catch_up, mut has_caught_up) = (wait_for_current_ledgers(&guard).boxed(), false);
     loop {
-        let interval = intervals.next().unwrap_or(MAX_SCAN_INTERVAL);
-        if timeout(interval, restores.changed()).await.is_ok() {
-            sleep(MIN_RETRY_DELAY).await;
-            run_blocking(&guard, |guard| Ok(guard.graphs.reload()?)).await?;
+        tokio::select! {
+            biased;
+            () = &mut catch_up, if !has_caught_up => has_caught_up = true,
+            _ = restores.changed() => {
+                sleep(MIN_RETRY_DELAY).await;
+                run_blocking(&guard, |guard| Ok(guard.graphs.reload()?)).await?;
+            }
+            () = sleep(intervals.next().unwrap_or(MAX_SCAN_INTERVAL)) => {}
         }
         // Every signer deletes the graph of a spent vault, which only a current base chain shows.
         guard.base.wait_until_synced().await;
         recover_graphs(&guard).await?;
         run_blocking(&guard, |guard| Ok(guard.graphs.repair_reservation()?)).await?;
+        if has_caught_up {
+            guard.completeness.mark_complete(DataKind::Graphs);
+        }
     }
+}
+
+/// An earlier scan does not see every vault that this node has signed.
+async fn wait_for_current_ledgers(guard: &Guard) {
+    guard.base.wait_until_synced().await;
+    guard.side_chain.wait_until_synced().await;
+    guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
 }
 
 /// A quorum of operators signed each certified batch, so any other quorum has a correct operator
@@ -200,19 +219,12 @@ async fn recover_graphs(guard: &Guard) -> anyhow::Result<()> {
     };
     // Peers that stall can make the fetches take arbitrarily long.
     report_missing();
-    let mut peers = guard.peers.list_addresses();
-    peers.shuffle(&mut rand::rng());
-    for index in settled.iter().copied().chain(guard.graphs.list_lost_batches()) {
-        fetch_graph(guard, &mut peers, index).await?;
-    }
+    let indexes = Vec::from_iter(settled.iter().copied().chain(guard.graphs.list_lost_batches()));
+    fetch_graphs(guard, &indexes, false).await?;
     // A quorum can invent any number of these, which must not delay the next scan.
-    let mut indexes = Vec::from_iter(unsettled.difference(&settled));
+    let mut indexes = Vec::from_iter(unsettled.difference(&settled).copied());
     indexes.shuffle(&mut rand::rng());
-    for index in indexes {
-        if !fetch_graph(guard, &mut peers, *index).await? {
-            break;
-        }
-    }
+    fetch_graphs(guard, &indexes, true).await?;
     let result = match report_missing() {
         0 => Ok(()),
         count => Err(format!(
@@ -222,6 +234,28 @@ async fn recover_graphs(guard: &Guard) -> anyhow::Result<()> {
     };
     guard.health.report(Duty::Cosigning, result);
     Ok(())
+}
+
+/// Each concurrent fetch takes one run of `indexes`, so that few of them ask for the same batch.
+async fn fetch_graphs(
+    guard: &Guard,
+    indexes: &[VaultIndex],
+    stops_at_failure: bool,
+) -> anyhow::Result<()> {
+    let mut fetches = Vec::new();
+    for run in indexes.chunks(indexes.len().div_ceil(CONCURRENT_FETCHES).max(1)) {
+        let mut peers = guard.peers.list_addresses();
+        peers.shuffle(&mut rand::rng());
+        fetches.push(async move {
+            for index in run {
+                if !fetch_graph(guard, &mut peers, *index).await? && stops_at_failure {
+                    break;
+                }
+            }
+            anyhow::Ok(())
+        });
+    }
+    try_join_all(fetches).await.map(drop)
 }
 
 /// Returns the indexes of those of `vaults` that need a graph, and have none. They are live in a ledger

@@ -42,9 +42,15 @@ pub fn build_blocking_route<R: PeerRequest>(
 /// A first-in, first-out lock for each key.
 pub struct KeyedLock<K>(parking_lot::Mutex<HashMap<K, Weak<Mutex<()>>>>);
 
+impl<K> Default for KeyedLock<K> {
+    fn default() -> Self {
+        Self(parking_lot::Mutex::default())
+    }
+}
+
 impl<K: Eq + Hash> KeyedLock<K> {
     pub fn new() -> Self {
-        Self(parking_lot::Mutex::default())
+        Self::default()
     }
 
     pub async fn lock(&self, key: K) -> anyhow::Result<OwnedMutexGuard<()>> {

@@ -13,6 +13,7 @@ use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{BaseHeight, Vault, VaultIndex};
 use tovana_storage::Store;
 
+use super::backup::GameBackup;
 use super::chain_view::{BaseChain, ChainView};
 use super::challenger::play_challenger;
 use super::monitor::{ClaimantMonitor, MonitorAction, NodeState};
@@ -99,11 +100,16 @@ impl Driver {
 
     fn start_game(&mut self, held: Arc<HeldChannel>, challenge_deadline: BaseHeight) {
         let (guard, id) = (self.guard.clone(), held.channel.id);
-        // No peer has an operator's acceptance, so that failure would have no remedy and no end.
+        // Peers have an operator's acceptance only in a game, and its return starts that game again.
+        // Otherwise the failure would have no remedy and no end.
         if guard.kind == NodeKind::Operator && !guard.channels.is_intact(&id) {
             return;
         }
         self.games.start(id, async move {
+            let mut backup = GameBackup::start(&guard, &held);
+            if let Some(backup) = &mut backup {
+                backup.wait_for_copy(challenge_deadline).await;
+            }
             let statement = held.channel.offer.terms.statement;
             let player = Player::new(statement, guard.settlement.get_prover(&statement));
             let outcome = play_challenger(&guard, &held, player, challenge_deadline).await?;

@@ -10,6 +10,7 @@ use tovana_state::ColdStore;
 use tovana_transport::run_blocking;
 
 use crate::Guard;
+use crate::completeness::DataKind;
 use crate::health::Duty;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -67,14 +68,16 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     // An unresponsive mirror blocks only this job.
     let mirror = async {
         loop {
-            sleep(COLD_FILES_INTERVAL).await;
+            let fill_count = guard.store.count_mirror_fills();
             // A mirror that is unavailable may be an empty mount point, which must stay empty.
             if guard.store.check_mirror().is_ok() {
                 let copy_and_scrub = |history: &History| {
                     maintain_cold_stores(history, |it| it.update_mirror().and(it.scrub_pages()))
                 };
-                run_job(guard, failures, 4, copy_and_scrub).await;
+                let is_copied = run_job(guard, failures, 4, copy_and_scrub).await.is_some();
+                guard.completeness.report_check(DataKind::ColdRecords, fill_count, is_copied);
             }
+            guard.wait_for_next_check(fill_count, COLD_FILES_INTERVAL).await;
         }
     };
     tokio::join!(save_cache, scrub, recompute, compact, mirror).0

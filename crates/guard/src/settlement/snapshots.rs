@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize as _;
 use tovana_archive::{Archive, PackId};
-use tovana_protocol::{BaseHeight, encode};
+use tovana_protocol::{BaseHeight, decode, encode};
 use tovana_storage::disk::DiskFile;
 use tovana_storage::{Disk, FileAccess, FileSystem, write_file_atomically};
 
@@ -23,12 +23,13 @@ pub(super) const REFERENCE_PREFIX: &[u8] = b"tovana archive reference 1\n";
 /// The directory `settlement/`.
 pub(super) struct SettlementDisk {
     pub files: Arc<FileSystem>,
-    archive: Archive,
+    /// It has its own faults, because a snapshot that no location has is recomputed.
+    pub archive: Archive,
 }
 
 impl SettlementDisk {
     pub fn new(files: Arc<FileSystem>, archive: Archive) -> Self {
-        Self { files, archive }
+        Self { files, archive: archive.with_separate_faults() }
     }
 
     /// Moves one snapshot that has left the window at `height`, and returns whether there was one.
@@ -42,7 +43,10 @@ impl SettlementDisk {
         let is_due = |name: &String| {
             parse_permanent_height(name).is_some_and(|it| it.add_blocks(window_blocks) <= height)
         };
-        for name in self.files.list_directory(SNAPSHOT_DIRECTORY.as_ref())? {
+        let mut names = self.files.list_directory(SNAPSHOT_DIRECTORY.as_ref())?;
+        // The archive's verifier expects each moved snapshot to follow the earlier ones.
+        names.sort_by_cached_key(|name| parse_permanent_height(name));
+        for name in names {
             if !is_due(&name) || moved_names.contains(&name) {
                 continue;
             }
@@ -60,6 +64,36 @@ impl SettlementDisk {
             return Ok(true);
         }
         Ok(false)
+    }
+
+    /// Lists the snapshots that have moved to the archive, the oldest first. It opens every file.
+    pub fn list_moved_snapshots(&self) -> io::Result<Vec<String>> {
+        let mut snapshots = Vec::new();
+        for name in self.files.list_directory(SNAPSHOT_DIRECTORY.as_ref())? {
+            if let Some(height) = parse_permanent_height(&name)
+                && self.read_packs(&name)?.is_some()
+            {
+                snapshots.push((height, name));
+            }
+        }
+        snapshots.sort_unstable();
+        Ok(snapshots.into_iter().map(|(_, name)| name).collect())
+    }
+
+    /// Returns `None` unless the snapshot has moved to the archive. The prover replaces a reference
+    /// that is corrupt, so that counts as none.
+    pub fn read_packs(&self, name: &str) -> io::Result<Option<Vec<PackId>>> {
+        let mut file = match self.files.open_file(&Path::new(SNAPSHOT_DIRECTORY).join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let mut bytes = Vec::new();
+        file.by_ref().take(REFERENCE_PREFIX.len() as u64).read_to_end(&mut bytes)?;
+        if bytes != REFERENCE_PREFIX {
+            return Ok(None);
+        }
+        file.read_to_end(&mut bytes)?;
+        Ok(decode(&bytes[REFERENCE_PREFIX.len()..]).ok())
     }
 }
 

@@ -18,7 +18,9 @@ pub(crate) mod recovery;
 mod status;
 mod succession;
 mod sweeper;
+mod withdrawal;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -117,7 +119,9 @@ impl Upgrader {
         // A renewal runs with no stored consent.
         let is_cancelled = consent.is_none() || *self.consent.lock() != consent;
         let decided_height = participant.get_decision().map(|decision| decision.start_height);
+        let has_consent = self.consent.lock().is_some();
         database.write(|batch| {
+            withdrawal::replace_consent_id(batch, era_height, has_consent)?;
             if let Some(height) = decided_height.filter(|_| is_cancelled) {
                 batch.put(CANCELLED_HEIGHT, &(), &height)?;
             }
@@ -206,7 +210,7 @@ impl Guard {
 }
 
 async fn follow_attempts(guard: Guard) -> anyhow::Result<()> {
-    let mut coin_post = None;
+    let (mut coin_post, mut withdrawal_posts) = (None, BTreeMap::new());
     loop {
         guard.base.wait_until_synced().await;
         let tip = guard.base.get_tip_height();
@@ -214,7 +218,9 @@ async fn follow_attempts(guard: Guard) -> anyhow::Result<()> {
             if let Some(coin) = run_blocking(&guard, move |guard| process_tip(guard, tip)).await? {
                 guard.broadcaster.submit(vec![coin::build_abort(&guard, coin, tip)]).await;
             }
+            withdrawal::end_withdrawn_consent(&guard).await?;
             coin::maintain_coin(&guard, &mut coin_post).await?;
+            withdrawal::record_withdrawals(&guard, &mut withdrawal_posts).await?;
             check_era_age(&guard.genesis, tip)
         };
         guard.health.report(Duty::Upgrade, result.await);
@@ -240,8 +246,6 @@ fn process_tip(guard: &Guard, tip: BaseHeight) -> anyhow::Result<Option<OutPoint
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use futures::FutureExt as _;
     use tovana_keys::Keys;
     use tovana_ledger::schedule;

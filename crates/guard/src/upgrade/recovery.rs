@@ -164,8 +164,14 @@ fn list_open_sweeps(guard: &Guard) -> anyhow::Result<Vec<SweepRecord>> {
         }
         let mut unfunded_vault = None;
         if find_output(guard, old)?.is_none() {
-            let vaults = uncredited_vaults.get_or_insert_with(|| list_uncredited_vaults(guard));
-            unfunded_vault = vaults.get(&old).cloned();
+            let vaults = match &mut uncredited_vaults {
+                Some(vaults) => vaults,
+                empty => empty.insert(list_uncredited_vaults(guard)?),
+            };
+            // Without its vault, the asker would refuse the sweep and every later one of the answer.
+            // It still counts the sweep as missing, and the store reports a lost graph.
+            let Some(vault) = vaults.get(&old) else { continue };
+            unfunded_vault = Some(vault.clone());
         }
         records.insert(connector, SweepRecord { sweep, unfunded_vault });
     }
@@ -173,16 +179,20 @@ fn list_open_sweeps(guard: &Guard) -> anyhow::Result<Vec<SweepRecord>> {
     Ok(records.into_values().collect())
 }
 
-fn list_uncredited_vaults(guard: &Guard) -> BTreeMap<OutPoint, Vault> {
+fn list_uncredited_vaults(guard: &Guard) -> anyhow::Result<BTreeMap<OutPoint, Vault>> {
     let ledger = &guard.settlement.get_view().ledger;
     let is_credited = |index| {
         ledger.get_vault(VaultIndex(index)).is_some_and(|it| it.status != VaultStatus::Registered)
     };
     let mut batches = guard.graphs.list_batches(VaultIndex(0));
     batches.retain(|indexes| !indexes.clone().all(is_credited));
-    let graphs =
-        batches.iter().filter_map(|it| guard.graphs.get_graph(VaultIndex(it.start)).ok()?);
-    graphs.flat_map(|graph| list_vaults(guard, &graph)).map(|it| (it.outpoint, it)).collect()
+    let mut vaults = BTreeMap::new();
+    for indexes in batches {
+        if let Some(graph) = guard.graphs.get_graph(VaultIndex(indexes.start))? {
+            vaults.extend(list_vaults(guard, &graph).into_iter().map(|it| (it.outpoint, it)));
+        }
+    }
+    Ok(vaults)
 }
 
 fn list_vaults(guard: &Guard, graph: &BatchGraph) -> Vec<Vault> {

@@ -14,6 +14,7 @@ use super::DECISIONS;
 use super::inventory::read_view;
 use super::recovery::{count_missing_sweeps, fetch_sweeps, list_recovered_sweeps};
 use crate::Guard;
+use crate::completeness::DataKind;
 use crate::health::Duty;
 
 const RECOVERY_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -45,6 +46,9 @@ async fn recover_sweeps(guard: &Guard, missing_count: &watch::Sender<usize>) -> 
         missing_count.send_if_modified(|it| std::mem::replace(it, count) != count);
         tokio::time::sleep(RECOVERY_RETRY_DELAY).await;
     }
+    // A restored node may have started in an earlier era, whose sweeps are not the ones that count.
+    guard.upgrader.has_replayed.subscribe().wait_for(|has_replayed| *has_replayed).await?;
+    guard.completeness.mark_complete(DataKind::Sweeps);
     Ok(())
 }
 

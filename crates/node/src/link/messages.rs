@@ -148,6 +148,7 @@ pub struct ReplicaStatus {
     pub is_voting: bool,
     pub has_recovered_journal: bool,
     pub is_rebuilding_history: bool,
+    pub is_history_complete: bool,
     pub has_archive_fault: bool,
 }
 

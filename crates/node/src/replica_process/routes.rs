@@ -151,6 +151,7 @@ fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
         is_voting,
         has_recovered_journal,
         is_rebuilding_history: replica.is_rebuilding_history(),
+        is_history_complete: replica.is_history_complete(),
         has_archive_fault: replica.check_archive().is_err(),
     };
     (status, view)

@@ -196,3 +196,50 @@ async fn a_takeover_rolls_back_to_the_end_of_an_archived_log() {
     assert_eq!(encode(&list_segments(&cluster, 0, log.len() as u64)), encode(&log));
     cluster.assert_proved(0, &receipts).await;
 }
+
+/// The older index names runs that a later merge has deleted from the archive.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_that_is_older_than_the_archive_is_rebuilt() {
+    let (mut cluster, receipts) = start_operator().await;
+    let log = list_segments(&cluster, 0, cluster.get_replica(0).get_view().header.segment_count);
+    let expected = read_answers(&cluster, 0, &receipts).await;
+    let [index, archive] = ["index", "archive"].map(|name| cluster.get_directory(0).join(name));
+    let list_index_files = || {
+        let files = if archive.exists() { list_files(&archive) } else { Vec::new() };
+        Vec::from_iter(files.into_iter().filter(|path| path.iter().any(|name| name == "index")))
+    };
+    // With only 5 chunks settled, the index archives them and merges none.
+    let replica = cluster.get_replica(0);
+    let header = replica.get_view().header.clone();
+    let unmerged_count = (5 * CHUNK_SEGMENTS..).find(|count| {
+        receipts.iter().any(|receipt| receipt.certified_header.header.segment_count == *count)
+    });
+    settle_log(&cluster, 0, &log[..unmerged_count.unwrap() as usize]);
+    let due_height = header.base_height.add_blocks(WINDOW_BLOCKS);
+    while replica.get_view().state.get_imported_height() < due_height {
+        cluster.base.get_admin().mine_blocks(1).await.unwrap();
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    wait_until(|| list_index_files().len() >= 3 * 4).await;
+    cluster.stop_node(0).await;
+    let read_file = |path: PathBuf| (fs::read(&path).unwrap(), path);
+    let backup = Vec::from_iter(list_files(&index).into_iter().map(read_file));
+    let unmerged_files = list_index_files();
+
+    cluster.start_node(0).await;
+    wait_for(archive_log(&cluster, 0, &log)).await;
+    wait_until(|| unmerged_files.iter().filter(|path| !path.exists()).count() >= 2 * 4).await;
+    cluster.stop_node(0).await;
+    fs::remove_dir_all(&index).unwrap();
+    for (bytes, path) in backup {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+
+    cluster.start_node(0).await;
+    let query = async || query_first_operation(&cluster, &receipts[0]).await.into_iter().collect();
+    let () = retry_while_unavailable(query).await;
+    let replica = cluster.get_replica(0);
+    wait_until(|| replica.is_history_complete() && replica.check_archive().is_ok()).await;
+    assert_eq!(read_answers(&cluster, 0, &receipts).await, expected);
+}

@@ -34,6 +34,7 @@ const ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(10);
 pub fn build_routes(guard: &Guard) -> Router {
     let store = build_blocking_route(guard, |guard, owner, backup: Backup| {
         store_backup(&guard.peer_store, owner, &backup, get_quota_bytes(guard, &owner))?;
+        guard.channels.backups.record_transfer(owner);
         let mut scan_time = guard.channels.backups.orphan_scan_time.lock();
         if scan_time.is_some_and(|time| time.elapsed() < ORPHAN_SCAN_INTERVAL) {
             return Ok(());
@@ -142,10 +143,6 @@ fn read_backup(store: &Store, owner: Address, id: ChannelId) -> anyhow::Result<B
 fn delete_backup(store: &Store, owner: Address, id: ChannelId) -> anyhow::Result<()> {
     let keys = list_keys(store, owner)?;
     Ok(keys.iter().filter(|key| key.1 == id).try_for_each(|key| store.remove(BACKUPS, key))?)
-}
-
-pub fn has_backups(store: &Store) -> anyhow::Result<bool> {
-    Ok(!store.list_keys(BACKUPS)?.is_empty())
 }
 
 fn list_keys(store: &Store, owner: Address) -> Result<Vec<BackupKey>, StoreError> {

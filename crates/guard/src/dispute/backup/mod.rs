@@ -6,15 +6,17 @@
 //! A lost spare is replaced instead.
 //!
 //! So is an operator's lost channel. Only its small record goes to its claimant, because the channel
-//! counts toward that claimant's limit until the operator spends its root.
+//! counts toward that claimant's limit until the operator spends its root. While the operator plays
+//! it, its bond is at stake, so other members then hold all of it.
 
+mod games;
 mod holder;
 mod owner;
 mod pages;
 mod replication;
+mod restoration;
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,9 +24,12 @@ use parking_lot::{Mutex, RwLock};
 use tovana_dispute::setup::ChannelId;
 use tovana_protocol::{Address, Digest, Domain, NetworkId, SecretKey, Signature};
 
+pub(super) use self::games::GameBackup;
+use self::games::GameHolders;
 pub(crate) use self::holder::import_backups;
 pub(super) use self::pages::{covers_all_vaults, needs_full_backup};
 pub(super) use self::replication::{replicate_accepted, replicate_held};
+use super::fair_queue::KeyedLock;
 use super::messages::MAX_CHANNEL_BYTES;
 use crate::peer::PeerRequest;
 use crate::{Guard, Service};
@@ -57,15 +62,22 @@ pub struct BackupStatus {
     stored_page_ids: RwLock<HashMap<Address, HashSet<ChannelId>>>,
     /// The accepted channels that get no receipt and no Reject signature yet.
     unreplicated_ids: RwLock<HashSet<ChannelId>>,
-    is_restoring: AtomicBool,
+    game_holders: GameHolders,
+    /// By peer, so that no backup is sent twice at the same time.
+    exchange_locks: KeyedLock<Address>,
+    /// The number of backups that this process has sent to each peer, or got from it.
+    transfer_counts: Mutex<HashMap<Address, u64>>,
     /// When this node last looked for the backups of former owners.
     orphan_scan_time: Mutex<Option<Instant>>,
 }
 
 impl BackupStatus {
-    /// Whether this node started with an empty disk, and still waits for its peers' records.
-    pub fn is_restoring(&self) -> bool {
-        self.is_restoring.load(Ordering::Relaxed)
+    fn record_transfer(&self, peer: Address) {
+        *self.transfer_counts.lock().entry(peer).or_default() += 1;
+    }
+
+    fn count_transfers(&self, peer: &Address) -> u64 {
+        self.transfer_counts.lock().get(peer).copied().unwrap_or(0)
     }
 
     pub(super) fn is_replicated(&self, id: &ChannelId) -> bool {
@@ -121,5 +133,5 @@ impl PeerRequest for ResendBackups {
 
 pub fn build_service(guard: &Guard) -> Service {
     Service::from_task("channel-backup", owner::synchronize_backups)
-        .with_routes(holder::build_routes(guard).merge(replication::build_resend_route(guard)))
+        .with_routes(holder::build_routes(guard).merge(restoration::build_resend_route(guard)))
 }

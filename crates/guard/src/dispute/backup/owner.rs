@@ -15,23 +15,24 @@ use tovana_protocol::base::OutPoint;
 use tovana_protocol::{Address, Digest, Domain, FormatVersion, Role, Signature, decode, encode};
 use tovana_storage::StoreError;
 
+use super::games::has_game_ended;
 use super::pages::{
     MAX_PAGES_PER_OWNER, build_page_id, fetch_pages, needs_full_backup, parse_page,
 };
-use super::replication::request_copies;
+use super::restoration::restore_copies;
 use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
 use crate::dispute::live_pages::is_page_needed;
 use crate::dispute::messages::{CALL_TIMEOUT, RejectPage, SETUP_TIMEOUT};
 use crate::dispute::prefetcher::PAGES;
 use crate::dispute::records::{AcceptedChannel, HeldChannel};
-use crate::dispute::roles::{is_claimant, is_watcher, list_signers};
+use crate::dispute::roles::{has_claimed_falsely, is_claimant, is_watcher, list_signers};
 use crate::dispute::tasks::{retry_with_backoff, run_with_soft_timeout};
 use crate::{Guard, NodeKind};
 use tovana_transport::run_blocking;
 
 pub const HELD_COPY_COUNT: usize = 3;
 /// The longest that one peer can delay the opener, and the exchanges with other peers, at a start.
-pub const RECOVERY_TIMEOUT: Duration = CALL_TIMEOUT;
+const RECOVERY_TIMEOUT: Duration = CALL_TIMEOUT;
 /// Restores the copies that a peer has lost while it runs.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(300);
 const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -54,7 +55,8 @@ pub async fn synchronize_backups(guard: Guard) -> anyhow::Result<()> {
     // A channel that a slower peer restores after the timeout is only redundant.
     let recovery =
         run_with_soft_timeout(fetches, RECOVERY_TIMEOUT, || guard.channels.mark_recovered());
-    tokio::try_join!(recovery.map(Ok), follow_peers(&guard), request_copies(&guard)).map(drop)
+    tokio::try_join!(recovery.map(Ok), follow_peers(&guard), restore_copies(&guard).map(Ok))
+        .map(drop)
 }
 
 async fn follow_peers(guard: &Guard) -> anyhow::Result<()> {
@@ -117,12 +119,24 @@ async fn wait_for_lost_record(guard: &Guard) {
 }
 
 pub async fn exchange_backups(guard: &Guard, peer: Address) -> anyhow::Result<()> {
+    let _lock = guard.channels.backups.exchange_locks.lock(peer).await?;
     let stored_ids = fetch_backups(guard, peer).await?;
+    for id in stored_ids.iter().filter(|id| is_finished_game(guard, &peer, id)) {
+        guard.peers.call(&peer, &DeleteBackup(*id), CALL_TIMEOUT).await?;
+    }
     for id in list_assigned_ids(guard, &peer).into_iter().filter(|id| !stored_ids.contains(id)) {
-        let backup = run_blocking(guard, move |guard| build_backup(guard, id)).await?;
+        let backup = run_blocking(guard, move |guard| build_backup(guard, peer, id)).await?;
         guard.peers.call(&peer, &backup, SETUP_TIMEOUT).await?;
+        guard.channels.backups.record_transfer(peer);
     }
     send_pages(guard, peer, &stored_ids).await
+}
+
+/// Whether `peer` has the backup `id` only for a game of this operator that has ended.
+fn is_finished_game(guard: &Guard, peer: &Address, id: &ChannelId) -> bool {
+    guard.kind == NodeKind::Operator
+        && (guard.channels.get_held(id))
+            .is_some_and(|held| held.claimant != *peer && has_game_ended(guard, &held))
 }
 
 /// Sends the lowest pages first, since those are the ones that no graph covers.
@@ -152,6 +166,7 @@ async fn send_pages(
         if let Some(backup) = backup.await? {
             guard.peers.call(&peer, &backup, CALL_TIMEOUT).await?;
             guard.channels.backups.stored_page_ids.write().entry(peer).or_default().insert(id);
+            guard.channels.backups.record_transfer(peer);
         }
     }
     Ok(())
@@ -179,7 +194,12 @@ async fn fetch_backups(guard: &Guard, peer: Address) -> anyhow::Result<HashSet<C
 pub async fn fetch_backup(guard: &Guard, peer: Address, id: ChannelId) -> anyhow::Result<()> {
     let backup = guard.peers.call(&peer, &FetchBackup(id), SETUP_TIMEOUT).await?;
     ensure!(backup.id == id, "peer {peer} sent backup {}; expected {id}", backup.id);
-    run_blocking(guard, move |guard| restore_backup(guard, &backup)).await
+    run_blocking(guard, move |guard| restore_backup(guard, &backup)).await?;
+    // An operator's small record leaves its channel damaged, so each exchange fetches it again.
+    if parse_page(&id).is_some() || guard.channels.is_intact(&id) {
+        guard.channels.backups.record_transfer(peer);
+    }
+    Ok(())
 }
 
 /// Lists the channels of which `peer` should have a copy.
@@ -192,7 +212,10 @@ fn list_assigned_held(guard: &Guard, peer: &Address) -> Vec<Arc<HeldChannel>> {
     let mut channels = guard.channels.list_held();
     channels.retain(|held| match guard.kind {
         _ if !held.is_irreplaceable() => false,
-        NodeKind::Operator => held.claimant == *peer,
+        NodeKind::Operator => {
+            held.claimant == *peer
+                || guard.channels.backups.game_holders.is_assigned(held.channel.id, *peer)
+        }
         NodeKind::Watcher => {
             rank_holders(guard, held).iter().take(HELD_COPY_COUNT).any(|holder| holder == peer)
         }
@@ -200,26 +223,30 @@ fn list_assigned_held(guard: &Guard, peer: &Address) -> Vec<Arc<HeldChannel>> {
     channels
 }
 
-/// Other watchers come first, because operators may be the claimant's accomplices.
+/// Members of this node's own kind come first. Operators may be accomplices against a watcher, and a
+/// watcher must not get the channels of all operators at the start of its own game.
 pub fn rank_holders(guard: &Guard, held: &HeldChannel) -> Vec<Address> {
     let mut signers = list_signers(guard);
     signers.retain(|signer| signer.address != held.claimant);
+    if guard.kind == NodeKind::Operator {
+        signers.retain(|signer| !has_claimed_falsely(guard, signer));
+    }
     signers.sort_by_cached_key(|signer| {
         let rank = Digest::hash_value(Domain::ChannelBackup, &(held.channel.id, signer.address));
-        (signer.role == Role::Operator, rank)
+        ((signer.role == Role::Operator) != (guard.kind == NodeKind::Operator), rank)
     });
     signers.iter().map(|signer| signer.address).collect()
 }
 
-fn build_backup(guard: &Guard, id: ChannelId) -> anyhow::Result<Backup> {
+fn build_backup(guard: &Guard, peer: Address, id: ChannelId) -> anyhow::Result<Backup> {
     let record = match guard.channels.get_accepted(&id) {
         Some(accepted) => Record::Accepted(accepted.as_ref().clone().into()),
         None => {
             let held = guard.channels.get_held(&id).with_context(|| format!("no channel {id}"))?;
-            let held = held.as_ref().clone().into();
-            match guard.kind {
-                NodeKind::Watcher => Record::Held(held, guard.channels.read_acceptance(&id)?),
-                NodeKind::Operator => Record::HeldWithoutAcceptance(held),
+            let held = Box::new(held.as_ref().clone());
+            match guard.kind == NodeKind::Operator && held.claimant == peer {
+                true => Record::HeldWithoutAcceptance(held),
+                false => Record::Held(held, guard.channels.read_acceptance(&id)?),
             }
         }
     };

@@ -1,32 +1,20 @@
-//! Stores a new channel on peers before anything relies on it, and replaces the copies that a
-//! holder has lost.
+//! Stores a new channel on peers before anything relies on it.
 
-use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use axum::Router;
 use futures::StreamExt as _;
-use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use tovana_protocol::{Address, Role};
 use tovana_transport::run_blocking;
 
-use super::ResendBackups;
-use super::holder::{get_quota_bytes, has_backups};
-use super::owner::{
-    HELD_COPY_COUNT, RECOVERY_TIMEOUT, Record, exchange_backups, rank_holders, sign_backup,
-};
+use super::owner::{HELD_COPY_COUNT, Record, rank_holders, sign_backup};
 use super::pages::needs_full_backup;
 use crate::Guard;
-use crate::dispute::fair_queue::KeyedLock;
 use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use crate::dispute::records::{AcceptedChannel, HeldChannel};
-use crate::dispute::roles::{list_other_members, list_signers};
-use crate::dispute::tasks::run_with_soft_timeout;
-use crate::peer;
+use crate::dispute::roles::list_other_members;
 
 /// An acceptance takes megabytes, so a further holder gets it only if the first is slow.
 const FALLBACK_DELAY: Duration = Duration::from_secs(2);
@@ -89,44 +77,4 @@ pub async fn replicate_held(guard: &Guard, held: Arc<HeldChannel>) -> anyhow::Re
         }
     }
     bail!("no member stored the backup of channel {id}")
-}
-
-pub fn build_resend_route(guard: &Guard) -> Router {
-    let holders = Arc::new(KeyedLock::new());
-    peer::route(guard, move |guard: Guard, holder, ResendBackups| {
-        let holders = holders.clone();
-        async move {
-            let is_signer = list_signers(&guard).iter().any(|signer| signer.address == holder);
-            ensure!(is_signer, "{holder} is not a signer, and holds no backups");
-            let _lock = holders.lock(holder).await?;
-            exchange_backups(&guard, holder).await
-        }
-    })
-}
-
-/// Asks each owner for the copies that this disk lacks. With an empty disk the node is not ready
-/// meanwhile, so that restoring one node after another loses no record. An owner that does not
-/// answer sends its copies at its next start or periodic exchange.
-pub async fn request_copies(guard: &Guard) -> anyhow::Result<()> {
-    let is_restoring = &guard.channels.backups.is_restoring;
-    let has_backups =
-        run_blocking(guard, |guard| has_backups(&guard.peer_store)).await.unwrap_or(false);
-    is_restoring.store(!has_backups, Ordering::Relaxed);
-    guard.channels.wait_until_recovered().await;
-    // Only then does it know every owner, and its quota.
-    guard.side_chain.wait_until_synced().await;
-    let requests = async {
-        let mut asked = HashSet::new();
-        loop {
-            let mut owners = guard.peers.list_addresses();
-            owners.retain(|owner| get_quota_bytes(guard, owner) > 0 && asked.insert(*owner));
-            if owners.is_empty() {
-                return Ok(());
-            }
-            join_all(owners.iter().map(|it| guard.peers.call(it, &ResendBackups, SETUP_TIMEOUT)))
-                .await;
-        }
-    };
-    let finish = || is_restoring.store(false, Ordering::Relaxed);
-    run_with_soft_timeout(requests, RECOVERY_TIMEOUT, finish).await
 }

@@ -86,8 +86,8 @@ impl LabelKeeper {
     }
 }
 
-/// No peer has an operator's channel, so a lost disk ends its game with or without the labels. No
-/// vault relies on that game, and all operators together would store each stage 1,560 times.
+/// An operator needs these copies only if it loses its disk and a reorg then replaces the Assert. No
+/// vault relies on its game, and all operators together would store each stage 1,560 times.
 fn stores_labels_on_peers(guard: &Guard) -> bool {
     guard.kind == NodeKind::Watcher
 }

@@ -31,10 +31,21 @@ pub(super) struct ArchivedLog {
     known_prefixes: Mutex<VecDeque<LogId>>,
 }
 
+/// A mirror that is only being filled takes writes.
+fn is_mirror_failing(store: &Store) -> bool {
+    !matches!(store.check_mirror(), Ok(()) | Err(StoreError::IncompleteMirror(_)))
+}
+
 impl ArchivedLog {
     pub fn new(store: Store, archive: Archive) -> Self {
         let tree = RwLock::new(Arc::new(ChunkTree::new(&archive)));
         Self { archive, store, tree, known_prefixes: Mutex::default() }
+    }
+
+    /// Call it before each use of the archive that may write. A failing mirror may be an empty mount
+    /// point, which must stay empty.
+    pub fn update_mirror_state(&self) {
+        self.archive.set_mirror_writable(!is_mirror_failing(&self.store));
     }
 
     pub fn get_tree(&self) -> Arc<ChunkTree> {
@@ -56,16 +67,22 @@ impl ArchivedLog {
         Ok(())
     }
 
-    /// Returns once every copy of the store has `tree`.
+    /// Returns once every copy of the store has `tree`, except a mirror that is known to be failing.
+    /// The store's scrubber completes that one when it recovers.
     pub fn save_tree(&self, tree: &ChunkTree) -> Result<(), StoreError> {
         let segment_count = tree.count_segments();
         self.store.remove_if_corrupt(CHUNK_TREES, &segment_count)?;
-        (self.store.insert(CHUNK_TREES, &segment_count, tree))
+        let is_mirror_failing = is_mirror_failing(&self.store);
+        let insert = if is_mirror_failing { Store::insert_best_effort } else { Store::insert };
+        insert(&self.store, CHUNK_TREES, &segment_count, tree)
             .or_else(StoreError::ignore_conflict)?;
         self.load_tree()?;
         let mut counts = self.store.list_keys(CHUNK_TREES)?;
         counts.sort_unstable();
-        let mut obsolete_counts = counts.iter().rev().skip(RETAINED_TREE_COUNT);
+        // The oldest trees may be the only ones that a failing mirror has.
+        let mirrored_count = if is_mirror_failing { RETAINED_TREE_COUNT } else { 0 };
+        let mut obsolete_counts =
+            counts.iter().skip(mirrored_count).rev().skip(RETAINED_TREE_COUNT);
         obsolete_counts.try_for_each(|count| self.store.remove(CHUNK_TREES, count))
     }
 

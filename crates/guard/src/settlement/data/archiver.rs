@@ -5,6 +5,9 @@
 //! | Write the next chunk to every copy, and read it back | The same files are written again. |
 //! | Store the longer tree in every copy of the store | The pages are stored twice. |
 //! | Delete each page whose log the archive has, with intact files | The rest is deleted later. |
+//!
+//! A failing mirror is left out, so that the local disk does not fill. The node is not ready until
+//! that mirror has been filled again.
 
 #[cfg(test)]
 mod tests;
@@ -52,6 +55,7 @@ impl Archiver {
 
     /// `settled_log` is the log that has settled at `height`. Blocks the thread.
     pub fn run_step(&mut self, settled_log: LogId, height: BaseHeight) -> anyhow::Result<Progress> {
+        self.data.archived.update_mirror_state();
         if self.delete_archived_pages(BTreeMap::new())? {
             return Ok(Progress::Advanced);
         }

@@ -293,3 +293,27 @@ fn a_log_that_does_not_continue_the_archived_one_stays_local() {
     assert!(error.to_string().contains("does not continue"), "{error}");
     assert_eq!(data.get_segment(&log, 39).unwrap().segment, fork[39]);
 }
+
+#[test]
+fn pages_leave_the_local_disk_while_the_mirror_fails_and_it_is_filled_afterwards() {
+    let node = Node::new(6);
+    let data = node.open_data();
+    node.disks[1].set_failure_rates(FailureRates { write: 1.0, ..FailureRates::default() });
+    node.run_archiver(&data, LATE_HEIGHT).unwrap_err();
+    data.store.check_mirror().unwrap_err();
+    let mirrored_files = list_files(node.directories[1].path());
+    node.run_archiver(&data, LATE_HEIGHT).unwrap();
+    assert_eq!((data.archived.count_segments(), node.count_pages()[0]), (32, 1));
+    assert_eq!(list_files(node.directories[1].path()), mirrored_files);
+    node.assert_readable(&data);
+
+    node.disks[1].set_failure_rates(FailureRates::default());
+    let data = node.open_data();
+    let (archive, tree) = (data.archived.archive.clone(), data.archived.get_tree());
+    let mut verifier = tovana_archive::Verifier::open(archive.clone(), "log", 0);
+    let chunk_count = tree.count_chunks();
+    assert!(verifier.run_step(chunk_count, move |it| tree.list_packs(&archive, it)).unwrap());
+    node.disks[0].erase();
+    fs::remove_dir_all(node.directories[0].path()).unwrap();
+    node.assert_readable(&node.open_data());
+}
