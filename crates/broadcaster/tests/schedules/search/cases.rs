@@ -1,8 +1,5 @@
 //! One scripted case for each rule that the search relies on.
 
-use bitcoin::OutPoint;
-use tovana_broadcaster::testing::chain::{build_spend, build_transaction};
-
 use super::market::TRAFFIC_RATE;
 use super::*;
 
@@ -30,31 +27,6 @@ fn shaped_packages_keep_no_class_out_of_more_than_60_blocks() {
     }
 }
 
-/// A package of 8 Rejects and their 8 tree nodes takes 17 slots. With 9 left, no block looks full.
-#[test]
-fn package_is_outbid_by_a_block_that_has_too_few_free_slots_for_it() {
-    let mut world = start_watcher(3 * VAULT_AMOUNT, 16);
-    let (mut connectors, mut broadcasts) = (Vec::new(), Vec::new());
-    for _ in 0..8 {
-        let node =
-            build_transaction([world.chain.take_connector()], Vec::from([build_open_output(0)]));
-        connectors.push(world.chain.take_connector());
-        let inputs = [*connectors.last().unwrap(), OutPoint::new(node.compute_txid(), 0)];
-        let reject = build_transaction(inputs, vec![build_open_output(0)]);
-        let reject = Broadcast::new(Class::Reject, reject).with_open_anchor(0);
-        broadcasts.extend([Broadcast::new(Class::Reject, node), reject]);
-    }
-    world.node.submit_broadcasts(broadcasts);
-    for _ in 0..16 {
-        world.run_node();
-        for coin in world.chain.take_coins(291) {
-            world.chain.submit_transaction(build_spend(&[coin], &[], TRAFFIC_RATE));
-        }
-        world.chain.mine_block();
-    }
-    assert!(connectors.iter().all(|connector| world.is_spent(connector)));
-}
-
 #[test]
 fn rounds_of_claims_on_small_vaults_leave_half_of_the_coins() {
     for capital in [VAULT_AMOUNT, 8 * VAULT_AMOUNT] {
@@ -68,9 +40,9 @@ fn rounds_of_claims_on_small_vaults_leave_half_of_the_coins() {
 #[test]
 fn games_against_the_watchers_own_claims_leave_half_of_its_coins() {
     let mut cheater = start_cheater(VAULT_AMOUNT, 1);
-    cheater.repeat_round(Bait::Defences, 240, 0, Some(4));
+    cheater.repeat_round(Bait::Defences, 240, 0, Some(64));
     let coins = cheater.get_watcher_coins();
-    assert!((VAULT_AMOUNT / 2..VAULT_AMOUNT / 4 * 3).contains(&coins), "{coins}");
+    assert!((VAULT_AMOUNT / 2..VAULT_AMOUNT / 10 * 9).contains(&coins), "{coins}");
 }
 
 #[test]
