@@ -13,6 +13,7 @@ use tovana_ledger::Queries;
 use tovana_protocol::{Address, CertifiedHeader, Header};
 use tovana_signatures::verify_certificates;
 
+use super::pool::MAX_SHARDS_PER_OPERATOR;
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::runtime::{self, Instant};
@@ -26,8 +27,8 @@ const SHARD_DELAYS: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(15), Duration::from_millis(40)];
 /// A watcher that is further behind catches up faster through the follower's pipeline.
 const MAX_LAG_BLOCKS: u64 = 64;
-/// After this long with no commit, the shards are tried again, however far behind the watcher is.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long with no commit, the shards are tried again.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The highest verified certificate.
 pub(super) type Newest = watch::Sender<Option<CertifiedHeader>>;
@@ -37,13 +38,17 @@ pub async fn stream_certificates(State(replica): State<Replica>) -> Body {
 }
 
 pub(super) async fn follow_certificates(
-    chain: &Chain,
+    chain: &Arc<Chain>,
     peers: &Peers,
     operator: Address,
     newest: &Newest,
 ) -> ! {
     loop {
-        if is_cosigning(&chain.get_view(), &peers.get_own_address())
+        let is_needed = |view: Arc<View>| {
+            is_cosigning(&view, &peers.get_own_address())
+                || chain.proposals.is_lagging(&view.committee)
+        };
+        if is_needed(chain.get_view())
             && let Err(error) = read_certificates(chain, peers, operator, newest).await
         {
             tracing::debug!(%operator, %error, "cannot read an operator's certificates");
@@ -58,13 +63,15 @@ pub(super) fn is_cosigning(view: &View, address: &Address) -> bool {
 }
 
 async fn read_certificates(
-    chain: &Chain,
+    chain: &Arc<Chain>,
     peers: &Peers,
     operator: Address,
     newest: &Newest,
 ) -> io::Result<()> {
     let mut stream = Box::pin(peers.subscribe_to_latest(operator, CERTIFICATES_PATH).await?);
+    let mut stored_header = None;
     while let Some(certified) = stream.try_next().await? {
+        chain.store_certificate(operator, &certified, &mut stored_header).await;
         let CertifiedHeader { header, .. } = &certified;
         let is_repeat =
             newest.borrow().as_ref().is_some_and(|it| it.header.height >= header.height);
@@ -103,15 +110,21 @@ pub(super) async fn commit_certificates(
     }
 }
 
-fn should_commit(chain: &Chain, header: &Header, is_new: bool, may_retry: bool) -> bool {
-    let (view, settled_position) = (chain.get_view(), chain.settled_position.borrow());
+/// Below the settled log, only the follower checks that a block is not on the abandoned fork.
+pub(super) fn may_follow_fork(chain: &Chain) -> bool {
+    let settled_position = chain.settled_position.borrow();
     let settled_count = settled_position.as_ref().map_or(0, |it| it.log.get_leaf_count());
-    // Below the settled log, only the follower checks that a block is not on the abandoned fork.
-    let may_be_fork = chain.has_rolled_back() && view.header.segment_count < settled_count;
+    chain.has_rolled_back() && chain.get_view().header.segment_count < settled_count
+}
+
+/// Blocks that have left the memory are committed only in the steps of the backlog.
+fn should_commit(chain: &Chain, header: &Header, is_new: bool, may_retry: bool) -> bool {
+    let view = chain.get_view();
     let lag_blocks = header.height.0.saturating_sub(view.header.height.0);
     let is_stalled = view.commit_time.elapsed() >= STALL_TIMEOUT;
-    let is_due = (is_new && lag_blocks <= MAX_LAG_BLOCKS) || (may_retry && is_stalled);
-    lag_blocks > 0 && is_due && !may_be_fork
+    let is_due = (is_new && lag_blocks <= MAX_LAG_BLOCKS)
+        || (may_retry && is_stalled && lag_blocks <= MAX_SHARDS_PER_OPERATOR as u64);
+    lag_blocks > 0 && is_due && !may_follow_fork(chain)
 }
 
 /// Returns whether the shards were enough.

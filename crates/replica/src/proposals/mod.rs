@@ -5,9 +5,11 @@
 //! rebuild the block, and a certificate has as many honest voters. A watcher keeps the shards until an
 //! operator, a receipt or a checkpoint supplies the certificate for a block and for all before it.
 
+mod backlog;
 mod certificates;
 mod feed;
 mod pool;
+mod spill;
 mod subscriber;
 
 use borsh::{BorshDeserialize, BorshSerialize};

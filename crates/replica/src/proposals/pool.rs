@@ -14,23 +14,29 @@ use tovana_protocol::{
 use tovana_storage::{FileAccess, write_file_atomically};
 use tovana_transport::decode_prefix;
 
+use super::spill::Spill;
 use super::{MAX_FRAME_BYTES, Preface, Proposal, build_coding};
 use crate::error::may_be_transient;
 use crate::segment::{CheckedSegment, HashedSegment};
 use crate::store::{Commit, HeaderRecord};
 
 /// With [`MAX_FRAME_BYTES`] in all, for each operator. A faulty one displaces only its own.
-const MAX_SHARDS_PER_OPERATOR: usize = 1_024;
+pub(super) const MAX_SHARDS_PER_OPERATOR: usize = 1_024;
 /// More than the blocks between a proposal and its certificate. The oldest is dropped.
 pub(super) const MAX_CHECKED_PROPOSALS: usize = 6;
 
 /// It stays locked while the proposal is checked, so that a commit waits for that result.
 type CheckedSlot = Arc<Mutex<Option<RebuiltProposal>>>;
 
+/// The frames of each operator, oldest first.
+pub(super) type Queues = HashMap<Address, VecDeque<Entry>>;
+
 pub struct ProposalPool {
     path: PathBuf,
-    /// Oldest first.
-    entries: Mutex<HashMap<Address, VecDeque<Entry>>>,
+    pub(super) entries: Mutex<Queues>,
+    pub(super) spill: Spill,
+    /// Frames of `spill`, while they are being committed.
+    pub(super) loaded: Mutex<Queues>,
     /// The proposals that were checked ahead of their certificates, oldest first.
     checked: Mutex<VecDeque<(Digest, CheckedSlot)>>,
     /// Admits one certificate at a time, because each makes the node decode its blocks.
@@ -40,11 +46,23 @@ pub struct ProposalPool {
 }
 
 #[derive(Clone)]
-struct Entry {
-    preface: Preface,
-    frame: Bytes,
+pub(super) struct Entry {
+    pub preface: Preface,
+    pub frame: Bytes,
     /// The part of `frame` after the preface.
-    shard: Bytes,
+    pub shard: Bytes,
+}
+
+impl Entry {
+    pub fn parse(frame: Bytes) -> Option<Self> {
+        let mut remainder = frame.as_ref();
+        let preface = Preface::deserialize(&mut remainder).ok()?;
+        Some(Self { preface, shard: frame.slice_ref(remainder), frame })
+    }
+}
+
+pub(super) fn count_bytes(queue: &VecDeque<Entry>) -> usize {
+    queue.iter().map(|entry| entry.frame.len()).sum()
 }
 
 struct RebuiltProposal {
@@ -63,8 +81,9 @@ impl RebuiltProposal {
 
 impl ProposalPool {
     pub fn open(path: PathBuf) -> io::Result<Self> {
-        let (entries, checked, commit_lock, verification_lock) = Default::default();
-        let pool = Self { path, entries, checked, commit_lock, verification_lock };
+        let (entries, loaded, checked, commit_lock, verification_lock) = Default::default();
+        let spill = Spill::open(path.with_extension("spill"))?;
+        let pool = Self { path, entries, spill, loaded, checked, commit_lock, verification_lock };
         let decode_file = |bytes: Vec<u8>| {
             decode::<(FormatVersion, Vec<(Address, Vec<u8>)>)>(&bytes).map_err(io::Error::other)
         };
@@ -83,14 +102,10 @@ impl ProposalPool {
 
     /// Returns the frame's preface, or `None` if the frame is malformed.
     pub(super) fn insert(&self, sender: Address, frame: Bytes) -> Option<Preface> {
-        let mut remainder = frame.as_ref();
-        let preface = Preface::deserialize(&mut remainder).ok()?;
-        let (shard, mut entries) = (frame.slice_ref(remainder), self.entries.lock());
-        let queue = entries.entry(sender).or_default();
-        queue.push_back(Entry { preface, frame, shard });
-        while queue.len() > MAX_SHARDS_PER_OPERATOR
-            || queue.iter().map(|entry| entry.frame.len()).sum::<usize>() > MAX_FRAME_BYTES
-        {
+        let (entry, mut entries) = (Entry::parse(frame)?, self.entries.lock());
+        let (preface, queue) = (entry.preface, entries.entry(sender).or_default());
+        queue.push_back(entry);
+        while queue.len() > MAX_SHARDS_PER_OPERATOR || count_bytes(queue) > MAX_FRAME_BYTES {
             queue.pop_front();
         }
         Some(preface)
@@ -176,8 +191,9 @@ impl ProposalPool {
     /// Faulty operators are too few to complete a commitment of their own.
     fn rebuild_proposal(&self, digest: Digest, committee: &Committee) -> Option<RebuiltProposal> {
         let (mut groups, entries) = (BTreeMap::<_, Vec<_>>::new(), self.entries.lock());
+        let loaded = self.loaded.lock();
         for (index, operator) in (0..).zip(committee.get_operators()) {
-            let mut queue = entries.get(operator).into_iter().flatten();
+            let mut queue = loaded.get(operator).into_iter().chain(entries.get(operator)).flatten();
             if let Some(entry) = queue.find(|entry| entry.preface.header_digest == digest) {
                 groups
                     .entry(entry.preface.commitment)
@@ -185,7 +201,7 @@ impl ProposalPool {
                     .push((index, entry.shard.clone()));
             }
         }
-        drop(entries);
+        drop((entries, loaded));
         let encoded = groups.into_iter().find_map(|(commitment, shards)| {
             let Some(coding) = build_coding(committee) else { return Some(shards[0].1.to_vec()) };
             let check =
@@ -225,9 +241,10 @@ mod tests {
         });
         let certificate = FinalityCertificate { epoch: 0, view: 1, parent_view: 0, votes: vec![] };
         let certified = CertifiedHeader { header, certificate };
+        let directory = tempfile::tempdir().unwrap();
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for (operator_count, fault_count) in [(40, 13), (4, 1), (3, 0)] {
-            let pool = ProposalPool::open(PathBuf::new()).unwrap();
+            let pool = ProposalPool::open(directory.path().join("proposals")).unwrap();
             let committee: Committee =
                 (0..operator_count).map(|byte| Address([byte; 32])).collect();
             let (operators, network_id) = (committee.get_operators(), NetworkId([0; 32]));

@@ -9,6 +9,7 @@ use futures::future::{join, join_all};
 use tokio::sync::mpsc;
 use tovana_protocol::{Address, Digest};
 
+use super::backlog::commit_backlog;
 use super::certificates::{Newest, commit_certificates, follow_certificates, is_cosigning};
 use super::pool::MAX_CHECKED_PROPOSALS;
 use super::{MAX_FRAME_BYTES, PROPOSALS_PATH, Preface, build_coding};
@@ -31,6 +32,7 @@ pub async fn collect_proposals(
         never = follow_committees(&chain, &peers, &newest, &complete_blocks) => never,
         never = prepare_commits(&chain, digests) => never,
         error = commit_certificates(&chain, &participation, &newest) => error,
+        error = commit_backlog(&chain, &newest) => error,
         error = save_uncommitted(&chain) => error,
     }
 }
@@ -46,7 +48,7 @@ async fn prepare_commits(chain: &Arc<Chain>, mut digests: mpsc::Receiver<Digest>
 }
 
 async fn follow_committees(
-    chain: &Chain,
+    chain: &Arc<Chain>,
     peers: &Peers,
     newest: &Newest,
     complete_blocks: &mpsc::Sender<Digest>,
@@ -65,7 +67,7 @@ async fn follow_committees(
 }
 
 async fn follow_operator(
-    chain: &Chain,
+    chain: &Arc<Chain>,
     peers: &Peers,
     operator: Address,
     complete_blocks: &mpsc::Sender<Digest>,
@@ -81,7 +83,7 @@ async fn follow_operator(
 }
 
 async fn read_feed(
-    chain: &Chain,
+    chain: &Arc<Chain>,
     peers: &Peers,
     peer: &Peer,
     complete_blocks: &mpsc::Sender<Digest>,
@@ -90,7 +92,7 @@ async fn read_feed(
     let mut frames = Box::pin(read_frames(response, MAX_FRAME_BYTES));
     while let Some(frame) = frames.try_next().await? {
         // A slice would keep the whole read buffer.
-        let preface = chain.proposals.insert(peer.address, Bytes::copy_from_slice(&frame));
+        let preface = chain.store_frame(peer.address, Bytes::copy_from_slice(&frame)).await;
         if let Some(preface) = preface.filter(|it| should_prepare(chain, peers, it)) {
             // Its commit checks a block for which the queue has no room.
             complete_blocks.try_send(preface.header_digest).ok();
@@ -115,7 +117,16 @@ async fn save_uncommitted(chain: &Arc<Chain>) -> StoreError {
     loop {
         let (view, start) = (chain.get_view(), Instant::now());
         let current = chain.proposals.prune(&view.header, view.committee.get_operators());
+        let committee = view.committee.clone();
         drop(view);
+        let durable_height = chain.durable_header.borrow().as_ref().map(|header| header.height);
+        if let Some(height) = durable_height.filter(|_| !chain.proposals.spill.is_empty()) {
+            let chain = Arc::clone(chain);
+            run_blocking(move || {
+                chain.proposals.spill.remove_files(height, committee.get_operators())
+            })
+            .await;
+        }
         if current.intersection(&previous).any(|digest| !saved.contains(digest)) {
             if let Err(error) = chain.run_write(|chain| Ok(chain.proposals.save()?)).await {
                 return error;
