@@ -66,7 +66,7 @@ The first design signed a header's digest, while `check_receipts_allowed` held. 
 | A signer restarts during a suspension, and may no longer sign what it signed before. | It stores the statement in the same sync as the log, and signs it again. |
 | The client's registry is an hour old, and names a watcher that has left. The node's custody is then complete, and useless. | The request names the client's watchers. The node needs those and its own, or else the operators. |
 | With no quorum, one faulty watcher withholds its signature. Exits read receipts as evidence of what the account signed, so it could block them. | That read asks for no custody. With no quorum, a watcher answers such a request from its own synced log. |
-| The operators complete the custody while the watcher lags, and then vanish. The client no longer posts the certificate. | The watcher keeps the newest streamed certificate, and commits it from shards once its log stalls, however far behind it is. |
+| The operators complete the custody while the watcher lags, and then vanish. The client no longer posts the certificate. | The watcher keeps the newest streamed certificate, and commits it from shards once its log stalls, however far behind it is. That held only for 1,024 blocks, until [the shards moved to disk](bug-lagging-watcher-drops-shards.md). |
 | A takeover replaces the log during the wait, and new signatures reach the old receipt's length. | The node checks after the wait that the receipt's log is still its own. |
 | An operator that started from a snapshot cannot build a checkpoint. | It signs nothing until it has the skipped log. No test covers this. |
 | New routes would answer `not_found` on an older node, which a client would read as "no such operation". | A header on the existing routes asks for custody. |

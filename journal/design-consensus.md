@@ -211,6 +211,7 @@ can ignore the rule, and pay only the fees.
 | `index/` | Positions by identifier, sender and recipient. Rebuilt if deleted or unreadable. | Grows: about 60 bytes a transfer, and 110 before compaction |
 | `snapshot` | The newest state, with its proof | 52 bytes an account |
 | `proposals` | A watcher's shards of uncommitted blocks, as of the last stall | At most 8 MiB an operator |
+| `proposals.spill/` | [The shards that do not fit into that](bug-lagging-watcher-drops-shards.md) | At most 16 GiB |
 | `resumption-HEIGHT` | The settled state at a takeover or the end of forced progress, until a snapshot covers it | As a snapshot |
 | `follower/` | The replica process's copy of the base chain. Downloaded again if deleted. | As the base chain |
 | `consensus/` | The journal: votes, and the blocks of the last second and 48 more views | Files of 4 MiB, overwritten in place |
