@@ -3,7 +3,7 @@
 **Found by** a model that did not write the code, on real processes.
 
 **How it showed.** The base ledger restarted while `send-base --name` waited for its first block. A second device repeated the command, or cancelled the name. The first one broadcast again, and its payment
-confirmed as well.
+confirmed as well. So did the `resume` of another payment that had spent its change.
 
 **Cause.** The payment was signed while its funding, the name's only record, could still vanish.
 
@@ -12,4 +12,4 @@ confirmed as well.
 **Cost.** 12 blocks in place of 6.
 
 **Tests.** `each_name_pays_base_coins_once_and_has_one_final_state`, `deposit_with_a_permit_is_the_payment_under_its_name`, `concurrent_names_take_no_coin_from_each_other`,
-`higher_fee_replaces_a_stuck_funding_or_payment`, `deposit_raises_the_fee_of_its_funding_within_its_limit`, `named_base_payment_needs_no_operator`.
+`higher_fee_replaces_a_stuck_funding_or_payment`, `deposit_raises_the_fee_of_its_funding_within_its_limit`.

@@ -27,11 +27,16 @@ coin only when it is final. Every payment and cancellation under the name spends
 A marker on the side ledger cancels a name if the imported height in its record is below the funding's block. All devices compute that from final data, so `failed` stays `failed` when a funding
 confirms later. The payer reads the key from a proved state that has imported the funding's block, which needs no clock.
 
-If no node proves such a state for 10 s, the payer takes an ordinary read. A proof from before the wait is then too old, and without operators the watchers answer. So a named `send-base` needs no
-operator. It does need one node of the side ledger, as it did before: a wallet without base coins can cancel a name only there.
+## A name needs the operators
 
-One case rests on timing. A marker that was signed before the funding was visible could execute after such a fallback read, and before the import of the funding's block. The cancellation itself
-then spends the coin, but a lookup elsewhere could say `failed` while the signed payment is in no mempool.
+A wallet without base coins can cancel a name only on the side ledger, so the payer must read that ledger. `send-base` without a name needs only the base ledger, and so does the cancellation of a stored payment.
+
+| Option while no node gives a proof | Verdict |
+|---|---|
+| Take the watchers' word after 10 s | Built first. A model that did not write the code then stopped the watcher during a `cancel`, and the operators before the next checkpoint. The watcher's ledger lacked the marker, and the name paid. Removed. |
+| Report `failed` only once the marker is settled | Every cancellation of an unknown name would wait for a checkpoint to be final. Rejected. |
+| Also cancel on the base ledger whenever the wallet has coins, and pay only from a coin that is older than the watcher's ledger | Safe, but such a cancellation takes 12 blocks and two fees, and the coins of an exit are too new. Rejected. |
+| **Wait for the proof** | Chosen. A new payment is refused before its funding, and its error says that one without a name works. |
 
 ## What the wait brought with it
 
@@ -50,7 +55,7 @@ device deposited again. The simulation certifies no vault, and missed it. Now on
 ## Cost
 
 A named deposit or base payment takes 12 blocks, where it took 6. That includes every deposit of the Python SDK and the gateway, which always have a key. Cancelling one whose funding is not final takes up to 12.
-The fees are unchanged. A device of an earlier release still signs early, so it is safe only once upgraded.
+A named base payment needs the operators. The fees are unchanged. A device of an earlier release still signs early, so it is safe only once upgraded.
 
 ## The simulation
 

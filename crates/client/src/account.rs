@@ -105,8 +105,8 @@ impl Client {
         Ok((poll.run_with_fallback(self, ask, Option::eq, Option::is_none).await?, false))
     }
 
-    /// Like [`Self::read_key_record`], from a state that has imported the final base block `height`,
-    /// or else from one that is newer than this call.
+    /// Reads the record of `key` from a proved state that has imported the base block `height`. A
+    /// watcher's word is not enough, because its ledger may lack the operators' last blocks.
     pub async fn read_key_record_after_import(
         &self,
         sender: Address,
@@ -114,20 +114,24 @@ impl Client {
         height: BaseHeight,
     ) -> Result<Option<PaymentRecord>, ClientError> {
         let (start, mut import_height) = (Instant::now(), None);
-        // After this time, a root from before the call is too old under any accepted clock error.
-        while start.elapsed() <= 2 * MAX_ROOT_AGE {
+        loop {
             let ask = |node| self.request_proved_record(node, sender, key);
-            if self.trusts_quorum
-                && let Ok((record, header)) = Poll::for_proof(self).run(self, ask, |_, _| true).await
-                && header.base_height >= height
-                // A root trails its header by one block.
-                && (header.height > *import_height.get_or_insert(header.height) || record.is_some())
-            {
-                return Ok(record);
+            let last_error = match Poll::for_proof(self).run(self, ask, |_, _| true).await {
+                Ok((record, header))
+                    if header.base_height >= height
+                        // A root trails its header by one block.
+                        && header.height > *import_height.get_or_insert(header.height) =>
+                {
+                    return Ok(record);
+                }
+                Ok(_) => format!("no proved state has imported base block {height}"),
+                Err(error) => error.to_string(),
+            };
+            if start.elapsed() >= self.get_timeout() {
+                return Err(ClientError::Unavailable { elapsed: start.elapsed(), last_error });
             }
             sleep(IMPORT_POLL_INTERVAL).await;
         }
-        Ok(self.read_key_record(sender, key).await?.0)
     }
 
     async fn request_proved_record(

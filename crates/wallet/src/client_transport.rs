@@ -136,9 +136,11 @@ impl ClientTransport {
         let candidates = match is_pending {
             true => self.get_client().list_signed_posts(self.address).await?,
             // This reads the whole statement, so it is the last resort.
-            false => {
-                self.list_posted(self.find_entry(|it| it.cause.nonce == Some(nonce)).await?).await?
-            }
+            false => match self.find_entry(|it| it.cause.nonce == Some(nonce)).await {
+                Ok(Some(entry)) => self.list_posted(Some(entry)).await?,
+                // The statement ends with the log, which forced progress has overtaken.
+                _ => self.get_client().list_unlogged_posts(self.address).await?,
+            },
         };
         for signed in candidates {
             if let Some(withdrawal) = signed.action.get_withdrawal()
@@ -199,16 +201,19 @@ impl Transport for ClientTransport {
 
     async fn read_account(&self, is_latest: bool) -> Result<AccountView, ClientError> {
         let client = self.get_client();
+        let mut is_proved = false;
         let (account, min_balance) = if self.is_restricted {
             let read = client.read_watcher_account(self.address).await?;
             (read.account, Some(read.min_balance))
         } else if is_latest {
             (client.get_agreed_account(self.address).await?, None)
         } else {
-            (client.read_account(self.address).await?.account, None)
+            let read = client.read_account(self.address).await?;
+            is_proved = read.is_proved;
+            (read.account, None)
         };
         let min_balance = min_balance.unwrap_or(account.balance);
-        Ok(AccountView { balance: account.balance, min_balance, nonce: account.nonce })
+        Ok(AccountView { balance: account.balance, min_balance, nonce: account.nonce, is_proved })
     }
 
     async fn count_new_accounts(
@@ -378,20 +383,26 @@ impl Transport for ClientTransport {
     }
 
     async fn list_executed_exits(&self) -> Result<Vec<SignedAction>, ClientError> {
-        let (mut txids, mut exits) = (Vec::new(), Vec::new());
-        self.find_entry(|entry| {
+        let (client, mut txids, mut posts) = (self.get_client(), Vec::new(), Vec::new());
+        let add_txid = |entry: &StatementEntry| {
             txids.extend(entry.cause.txid);
             false
-        })
-        .await?;
+        };
+        let result = self.find_entry(add_txid).await;
         txids.dedup();
         for txid in txids {
-            for signed in self.get_client().read_posted_actions(self.address, txid).await? {
-                if let Some(withdrawal) = signed.action.get_withdrawal()
-                    && self.find_connector_nonce(withdrawal.connector.outpoint).await?.is_some()
-                {
-                    exits.push(signed);
-                }
+            posts.extend(client.read_posted_actions(self.address, txid).await?);
+        }
+        match client.has_forced_imports().await? {
+            true => posts.extend(client.list_unlogged_posts(self.address).await?),
+            false => drop(result?),
+        }
+        let mut exits = Vec::new();
+        for signed in posts {
+            if let Some(withdrawal) = signed.action.get_withdrawal()
+                && self.find_connector_nonce(withdrawal.connector.outpoint).await?.is_some()
+            {
+                exits.push(signed);
             }
         }
         Ok(exits)

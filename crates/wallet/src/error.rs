@@ -70,6 +70,15 @@ pub enum Error {
     ConnectorUsed,
     #[error("the link does not hold its amount of {amount}; ask its sender for the link again")]
     LinkUnfunded { amount: Amount },
+    #[error(
+        "only the operators can prove that the name is not cancelled, and a base payment without a name \
+         needs none of them: {0}"
+    )]
+    UnprovedKey(ClientError),
+    #[error(
+        "no node proves the link's account, so its state is unknown; `exit` of the link needs no proof"
+    )]
+    UnprovedLink,
     #[error("{0}")]
     UncertainBalance(String),
     /// A signer that needs people has given no signature.
@@ -103,9 +112,11 @@ impl Error {
             | Self::Pending
             | Self::Expired { .. }
             | Self::ConnectorUsed => ErrorCode::Timeout,
-            Self::NonceHeld { .. } | Self::UncertainBalance(_) | Self::Unapproved(_) => {
-                ErrorCode::Unavailable
-            }
+            Self::NonceHeld { .. }
+            | Self::UnprovedKey(_)
+            | Self::UnprovedLink
+            | Self::UncertainBalance(_)
+            | Self::Unapproved(_) => ErrorCode::Unavailable,
         })
     }
 }

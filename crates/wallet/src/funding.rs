@@ -49,9 +49,22 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             let is_same = spend.terms.as_ref().is_none_or(|terms| record.accept_terms(terms));
             return is_same.then_some(None).ok_or(Error::KeyReused { id: record.id.clone() });
         }
-        match self.read_side_record(key).await? {
+        if !self.has_identities() {
+            return Ok(Some(key_use.is_none()));
+        }
+        let read = self.transport.read_key(key).await?;
+        match read.record {
             Some(it) => self.apply_side_record(record, key, it).await.map(|()| None),
-            None => Ok(Some(key_use.is_none())),
+            None if read.is_proved => Ok(Some(key_use.is_none())),
+            // A funding would only pay a fee, and wait for the operators.
+            None => self.wait_for_key_proof(key).await.map(|()| Some(key_use.is_none())),
+        }
+    }
+
+    async fn wait_for_key_proof(&self, key: IdempotencyKey) -> Result<(), Error> {
+        match self.transport.read_key_after_import(key, BaseHeight(0)).await {
+            Err(error) if error.is_transient() => Err(Error::UnprovedKey(error)),
+            result => Ok(result.map(drop)?),
         }
     }
 

@@ -14,6 +14,7 @@ use crate::identifier::{
     BASE_PAYMENT_PREFIX, DEPOSIT_PREFIX, UNKEYED_PREFIX, WITHDRAWAL_PREFIX, is_local_id,
     is_user_id, parse_transfer_id,
 };
+use crate::withdrawal::find_split_amount;
 use crate::{
     AccountView, Error, Failure, Kind, Method, Payee, Record, Request, Row, Signer, State, Store,
     Terms, Transport,
@@ -192,7 +193,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                     || !self.has_identities() && !matches!(origin, Origin::Store(_));
                 if !is_new
                     && matches!(origin, Origin::Request)
-                    && (request.is_file || request.rows.len() > 1)
+                    && request.kind == Kind::Withdrawal
+                    && is_user_id(&record.id)
                 {
                     Box::pin(self.adopt_earlier_keys(&mut record, &request.rows)).await?;
                 }
@@ -343,7 +345,18 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         stored: Option<&Record>,
     ) -> Result<Amount, Error> {
         let recorded = match (stored, &request.key) {
-            (None, Some(key)) if self.has_identities() => self.read_unlisted(key).await?.rows,
+            (None, Some(key)) if self.has_identities() => {
+                let found = self.read_unlisted(key).await?;
+                if found.get_kind() == Kind::Withdrawal && found.unlisted_state.is_some() {
+                    let amount = find_split_amount(
+                        &request.rows[0],
+                        &found.rows,
+                        self.get_withdrawal_limit(),
+                    );
+                    return amount.ok_or(Error::Unlisted);
+                }
+                found.rows
+            }
             _ => stored.map(|it| it.rows.clone()).unwrap_or_default(),
         };
         if !recorded.is_empty() {
@@ -392,7 +405,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     async fn check_whole_balance(&self, account: &AccountView) -> Result<(), Error> {
-        let &AccountView { balance, min_balance, nonce } = account;
+        let &AccountView { balance, min_balance, nonce, .. } = account;
         let stored_nonce = self.engine.store.load_next_nonce().await?;
         let message = if nonce < stored_nonce {
             format!(

@@ -19,6 +19,8 @@ pub struct AccountView {
     pub min_balance: Amount,
     /// Every lower nonce is used.
     pub nonce: u64,
+    /// If false, the view may be as old as a watcher's ledger in an outage.
+    pub is_proved: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -115,7 +117,7 @@ pub trait Transport: Clone {
 
     async fn read_key(&self, key: IdempotencyKey) -> Result<KeyRead, ClientError>;
 
-    /// Reads `key` from a state that is newer than the finality of the base block `height`.
+    /// Reads `key` from a proved state that has imported the base block `height`.
     async fn read_key_after_import(
         &self,
         key: IdempotencyKey,

@@ -157,8 +157,10 @@ impl Client {
         let keys = Keys::from_seed(rand::random());
         let transport = ClientTransport::new(sdk::Wallet::new(self.sdk.clone(), keys.clone()));
         let (engine, link) = (Engine::new(MemoryStore::default(), transport, keys), link.parse()?);
-        call.run_query(async { Ok(json::describe_link_status(&engine.read_link(&link).await?)) })
-            .await
+        call.run_query(async {
+            Ok(json::describe_link_status(&engine.read_unproved_link(&link).await?))
+        })
+        .await
     }
 
     #[wasm_bindgen(js_name = findRequestPayment)]

@@ -170,7 +170,7 @@ impl Wallet {
     pub async fn read_link(&self, link: String, call: Call) -> Result<JsValue> {
         let link = link.parse()?;
         call.run_query(async {
-            Ok(json::describe_link_status(&self.engine.read_link(&link).await?))
+            Ok(json::describe_link_status(&self.engine.read_unproved_link(&link).await?))
         })
         .await
     }

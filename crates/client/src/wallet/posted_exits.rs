@@ -73,6 +73,19 @@ impl Client {
         Ok(lists)
     }
 
+    /// Lists the actions of `sender`, paid or not, in the recent base blocks that the log has not
+    /// imported. It downloads those blocks.
+    pub async fn list_unlogged_posts(
+        &self,
+        sender: Address,
+    ) -> Result<Vec<SignedAction>, ClientError> {
+        let mut actions = Vec::new();
+        for txid in self.search_unimported_blocks(sender).await? {
+            actions.extend(self.read_posted_actions(sender, txid).await?);
+        }
+        Ok(actions)
+    }
+
     /// Finds the posts of `sender` without the watchers' index.
     async fn search_unimported_blocks(&self, sender: Address) -> Result<Vec<Txid>, ClientError> {
         let (base, tip) = (self.get_base_client(), self.get_base_tip().await?);

@@ -124,15 +124,44 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         self.derive_link(record).filter(|_| matches!(record.rows[0].state, State::Paid(_)))
     }
 
-    /// Reads the state of anyone's link, and changes nothing.
+    /// Reads the state of anyone's link, and changes nothing. Only a proof shows it as open or unfunded.
     pub async fn read_link(&self, link: &Link) -> Result<LinkStatus, Error> {
         let engine = self.open_link(link)?;
-        let (state, _) = self.read_link_state(&engine.start_call(false, &|_| {})?, link).await?;
+        let call = engine.start_call(false, &|_| {})?;
+        Ok(self.build_status(link, self.read_proved_state(&call, link).await?.0))
+    }
+
+    /// A watcher's ledger may lack the funding or the collection, if the operators are gone.
+    async fn read_proved_state(
+        &self,
+        call: &LinkCall<'_, T>,
+        link: &Link,
+    ) -> Result<(LinkState, AccountView), Error> {
+        let start = call.transport.get_time();
+        loop {
+            match self.read_link_state(call, link).await? {
+                (LinkState::Open | LinkState::Unfunded, AccountView { is_proved: false, .. }) => {}
+                read => return Ok(read),
+            }
+            call.wait_for_retry(start, "").await.map_err(|_| Error::UnprovedLink)?;
+        }
+    }
+
+    /// Like [`Self::read_link`], and takes the watchers' word that it is open, as its exit does.
+    pub async fn read_unproved_link(&self, link: &Link) -> Result<LinkStatus, Error> {
+        let engine = self.open_link(link)?;
+        let call = engine.start_call(false, &|_| {})?;
+        let state = match self.read_link_state(&call, link).await? {
+            (LinkState::Unfunded, account) if !account.is_proved => {
+                self.read_proved_state(&call, link).await?.0
+            }
+            (state, _) => state,
+        };
         Ok(self.build_status(link, state))
     }
 
     /// Lists every link that any device of this account has funded, newest first. It reads the
-    /// account's whole history.
+    /// account's whole history. While the operators are gone, it shows what the watchers know.
     pub async fn list_links(&self) -> Result<Vec<LinkStatus>, Error> {
         let account = self.transport.read_account(true).await?;
         let call = self.start_call(false, &|_| {})?;
@@ -156,7 +185,9 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         }
         let mut statuses = Vec::new();
         for chunk in links.chunks(CONCURRENT_READ_COUNT) {
-            statuses.extend(try_join_all(chunk.iter().map(|link| self.read_link(link))).await?);
+            statuses.extend(
+                try_join_all(chunk.iter().map(|link| self.read_unproved_link(link))).await?,
+            );
         }
         Ok(statuses)
     }
@@ -257,6 +288,9 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         let engine = self.open_link(link)?;
         let call = engine.start_call(false, &|_| {})?;
         let (mut state, mut account) = self.read_link_state(&call, link).await?;
+        if state == LinkState::Unfunded && !account.is_proved {
+            (state, account) = self.read_proved_state(&call, link).await?;
+        }
         if state == LinkState::Unfunded {
             return Err(Error::LinkUnfunded { amount: link.get_amount() });
         }
@@ -320,7 +354,10 @@ impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
         let mut account = call.transport.read_account(false).await?;
         // A proof may be a few seconds older than the funding.
         if account.nonce == 0 && account.balance < required {
-            account = call.transport.read_account(true).await?;
+            account = AccountView {
+                is_proved: account.is_proved,
+                ..call.transport.read_account(true).await?
+            };
         }
         for nonce in 0..account.nonce {
             let is_unlogged = call.transport.count_unlogged_nonces(nonce).await? > 0;

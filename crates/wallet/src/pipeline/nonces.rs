@@ -186,6 +186,7 @@ mod tests {
     #[test]
     fn each_debit_counts_once_until_a_read_includes_it() {
         let build_account = |balance, nonce| AccountView {
+            is_proved: false,
             balance: Amount(balance),
             min_balance: Amount(balance),
             nonce,

@@ -57,6 +57,20 @@ pub(crate) fn derive_rows(
     parts.into_iter().map(build_row).collect()
 }
 
+/// Returns the amount of the withdrawal with the payee and the reference of `terms`, of which `parts`
+/// are some. The parts differ by at most 1, and their lock's owner is a digest of all of them.
+pub(crate) fn find_split_amount(terms: &Terms, parts: &[Row], limit: Amount) -> Option<Amount> {
+    let part = parts.first()?;
+    let PaymentIdentity::Locked { lock, .. } = part.identity? else { return None };
+    let count: u64 = part.terms.reference.rsplit_once('/')?.1.strip_suffix(')')?.parse().ok()?;
+    let middle =
+        part.terms.amount.0.checked_mul(count).filter(|_| count <= MAX_BATCH_OPERATIONS as u64)?;
+    (middle.saturating_sub(count)..middle.saturating_add(count)).map(Amount).find(|&amount| {
+        let rows = derive_rows(IdempotencyKey(lock), &[Terms { amount, ..terms.clone() }], limit);
+        rows.is_ok_and(|rows| rows.iter().any(|row| row.identity == part.identity))
+    })
+}
+
 /// The reference names the part, so the same key with more or fewer parts is another payment.
 fn build_part(terms: &Terms, index: u64, count: u64) -> Terms {
     if count == 1 {

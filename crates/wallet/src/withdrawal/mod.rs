@@ -14,7 +14,9 @@ use futures::future::join;
 use tovana_client::ClientError;
 use tovana_protocol::{Amount, Parameters};
 
-pub(crate) use self::keys::{derive_child, derive_rows, get_destination, read_row};
+pub(crate) use self::keys::{
+    derive_child, derive_rows, find_split_amount, get_destination, read_row,
+};
 pub use self::untracked::KnownWithdrawals;
 use crate::call::Call;
 use crate::{AccountView, Error, Method, Quote, Record, Row, Signer, State, Store, Transport};

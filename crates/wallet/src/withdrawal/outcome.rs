@@ -154,6 +154,16 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             Some(key) => (key, hash_terms(key, &row.terms)),
             None => (lock_key, owner),
         };
+        // A single withdrawal of `2ed60bf` has the key itself, which ours takes as its lock.
+        if let Some(record) = lock.record.filter(|_| get_row_key(row).is_some() && !is_file)
+            && record.chain_digest
+                == match key == lock_key {
+                    true => derive_owner(lock_key, [&row.terms].into_iter()),
+                    false => hash_terms(lock_key, &row.terms),
+                }
+        {
+            return self.mark_as_executed(row, record.nonce).await;
+        }
         // A row takes its lock as it executes. Only a later version of a released wallet's file, or a
         // row with a lock of its own, can have executed under another.
         let is_unused = lock.record.is_none() && row.state == State::Open;
@@ -324,7 +334,11 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         };
         let mut end = self.transport.read_account(true).await?.nonce.min(last_nonce);
         while end > 0 && !is_complete(&rows) {
-            for executed in self.transport.list_actions(end - 1).await? {
+            let page = match self.transport.count_unlogged_nonces(end - 1).await? {
+                0 => self.transport.list_actions(end - 1).await?,
+                count => vec![None; count],
+            };
+            for executed in page {
                 end = end.saturating_sub(1);
                 executed.into_iter().for_each(|it| add_row(&mut rows, &it.signed));
             }

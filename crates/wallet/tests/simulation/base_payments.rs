@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{Tag, TxOut};
-use tovana_protocol::{Amount, Digest, Era};
+use tovana_protocol::{Amount, BaseHeight, Digest, Era};
 use tovana_wallet::{
     Error, Event, Failure, Kind, MemoryStore, Outcome, Payee, Report, Request, ResumeOptions,
     Store as _, Terms, Transport as _,
@@ -298,12 +298,19 @@ fn funding_after_a_cancellation_leaves_the_name_failed() {
     });
 }
 
+/// The watchers' ledgers may lack a cancellation.
 #[test]
-fn named_base_payment_needs_no_operator() {
+fn only_a_name_makes_a_base_payment_wait_for_the_operators() {
     run_with_coins(async |fixture| {
-        let since = fixture.world.lock().get_tip();
-        fixture.world.lock().mode = Mode::Outage { since };
-        assert_paid(&fixture.pay(build_named(0)).await.unwrap(), 1);
+        interrupt_at_transaction(fixture, build_named(0), 1).await;
+        fixture.world.lock().mode = Mode::Outage { since: BaseHeight(u32::MAX) };
+        let result = fixture.pay(build_named(1)).await;
+        assert!(matches!(result, Err(Error::UnprovedKey(_))), "{result:?}");
+        let outcome = fixture.resume(&fixture.store, "name 0").await.outcome;
+        assert!(matches!(outcome, Outcome::Open(_)), "{outcome:?}");
+
+        assert!(matches!(fixture.cancel(&fixture.store, "name 0").await, Outcome::Failed(_)));
+        assert_paid(&fixture.pay(Request { key: None, ..build_named(0) }).await.unwrap(), 1);
     });
 }
 

@@ -13,6 +13,8 @@ const IMPORTED_ID: &str = "legacy-0123456789abcdef";
 enum Release {
     /// `2ed60bf`.
     KeysByDestination,
+    /// `2ed60bf`, for a withdrawal that is no file.
+    SingleKey,
     /// `c4f46e39`, for the second version of a file.
     LocksByVersion,
 }
@@ -46,6 +48,9 @@ async fn import_file(fixture: &Fixture, release: Release, request: &Request) {
             Release::KeysByDestination => {
                 PaymentIdentity::from_key(derive_child((destination, 0_u32)))
             }
+            Release::SingleKey => {
+                PaymentIdentity::from_key(IdempotencyKey::from_text("may").unwrap().0)
+            }
             Release::LocksByVersion => {
                 PaymentIdentity::Locked { key, lock: derive_child(("version", 1_u64)), owner }
             }
@@ -78,6 +83,25 @@ fn file_of_an_earlier_release_is_paid_once_in_any_order() {
                 assert_paid(&fixture.pay_elsewhere(request.clone()).await.unwrap(), 0);
             }
             assert!(matches!(fixture.pay(request.clone()).await.unwrap().outcome, Outcome::Paid));
+            assert_paid(&fixture.resume(&fixture.store, IMPORTED_ID).await, 0);
+            assert_executions(fixture, &request, 1);
+        });
+    }
+}
+
+#[test]
+fn single_withdrawal_is_paid_for_both_releases_whichever_makes_it() {
+    for is_earlier_first in [true, false] {
+        Fixture::run(Era::Two, async |fixture| {
+            let request = build_request(Kind::Withdrawal, Some("may"), 1);
+            import_file(fixture, Release::SingleKey, &request).await;
+            if is_earlier_first {
+                assert_paid(&fixture.resume(&fixture.store, IMPORTED_ID).await, 1);
+            }
+            assert_paid(
+                &fixture.pay_elsewhere(request.clone()).await.unwrap(),
+                usize::from(!is_earlier_first),
+            );
             assert_paid(&fixture.resume(&fixture.store, IMPORTED_ID).await, 0);
             assert_executions(fixture, &request, 1);
         });

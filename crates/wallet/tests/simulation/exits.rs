@@ -1,9 +1,11 @@
 //! Withdrawals that have executed from their posts, and so are not in the log.
 
+use tokio::time::sleep;
 use tovana_protocol::{BaseHeight, Era};
-use tovana_wallet::{Kind, MemoryStore, State, Store as _};
+use tovana_wallet::{Kind, MemoryStore, Request, State, Store as _};
 
-use crate::fixture::{Fixture, assert_paid, build_request};
+use crate::fixture::{BALANCE, Fixture, assert_paid, build_request};
+use crate::process::BLOCK_INTERVAL;
 use crate::world::Mode;
 
 #[test]
@@ -46,4 +48,21 @@ fn receipt_for_the_logged_copy_of_an_exit_does_not_give_the_row_its_nonce() {
             );
         });
     }
+}
+
+#[test]
+fn another_device_finishes_the_exit_of_a_whole_balance_that_has_several_parts() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        fixture.world.lock().genesis.parameters.max_vault_amount.0 = BALANCE * 2 / 3;
+        fixture.world.lock().add_funds(1);
+        let request =
+            Request { is_whole_balance: true, ..build_request(Kind::Exit, Some("all"), 1) };
+        fixture.interrupt(request.clone()).await;
+        let signed = fixture.world.lock().seen_actions[0].clone();
+        fixture.world.lock().mode = Mode::Outage { since: BaseHeight(0) };
+        fixture.world.lock().post_action(&signed);
+        sleep(BLOCK_INTERVAL * 20).await;
+        assert_paid(&fixture.pay_elsewhere(request).await.unwrap(), 1);
+        assert_eq!(fixture.get_balance(), 0);
+    });
 }

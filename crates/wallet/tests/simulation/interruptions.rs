@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout};
 use tovana_keys::{BaseKey, Keys};
 use tovana_protocol::{BaseHeight, Era};
 use tovana_wallet::{
-    Engine, Event, Kind, LinkState, MemoryStore, Outcome, Store as _, Transport as _,
+    Engine, Error, Event, Kind, LinkState, MemoryStore, Outcome, Store as _, Transport as _,
 };
 
 use crate::fixture::{Fixture, assert_paid, build_request};
@@ -83,6 +83,8 @@ fn links_are_listed_after_exits_without_the_operators() {
                 .eq(links.iter().rev().map(|it| (it, LinkState::Open)))
         );
         assert!(start.elapsed() < TIMEOUT);
+
+        assert!(matches!(restored.read_link(&links[0]).await, Err(Error::UnprovedLink)));
 
         let destination = BaseKey::from_secret(&[1; 32]).get_output_key();
         assert_paid(&restored.exit_link(&links[0], destination, &|_| {}).await.unwrap(), 1);

@@ -11,6 +11,7 @@ mod earlier_keys;
 mod exits;
 mod fixture;
 mod interruptions;
+mod known_faults;
 mod links;
 mod pipeline;
 mod process;

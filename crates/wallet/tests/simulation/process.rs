@@ -312,12 +312,13 @@ impl Transport for Process {
     }
 
     async fn read_account(&self, is_latest: bool) -> Result<AccountView, ClientError> {
-        let (state, address, _) = self.read_state(!is_latest).await?;
+        let (state, address, is_proved) = self.read_state(!is_latest).await?;
         let account = state.get_account(&address);
         Ok(AccountView {
             balance: account.balance,
             min_balance: account.balance,
             nonce: account.nonce,
+            is_proved,
         })
     }
 
@@ -342,7 +343,12 @@ impl Transport for Process {
         height: BaseHeight,
     ) -> Result<Option<PaymentRecord>, ClientError> {
         let deadline = Instant::now() + TIMEOUT;
-        while self.world.lock().network.get_height() < height && Instant::now() < deadline {
+        let is_proved = |world: &World| world.has_quorum() && world.network.get_height() >= height;
+        while !is_proved(&self.world.lock()) {
+            if Instant::now() >= deadline {
+                let last_error = "no proof".to_owned();
+                return Err(ClientError::Unavailable { elapsed: TIMEOUT, last_error });
+            }
             sleep(BLOCK_INTERVAL / 4).await;
         }
         Ok(self.send_request().await?.network.state.get_payment_record(self.address, key.0))

@@ -117,3 +117,18 @@ fn generated_name_of_a_released_wallet_is_refused_on_another_device() {
         assert!(matches!(result, Err(Error::InvalidRequest(_))), "{result:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "the file is paid again")]
+fn unnamed_payroll_is_not_paid_again_after_another_named_payroll() {
+    Fixture::run(Era::NEWEST, async |fixture| {
+        let may = build_file(Kind::Transfer, "may");
+        log_released_payroll(fixture, &may.rows, None);
+        let rows = (0..2).map(|index| build_terms(Kind::Transfer, ROW_COUNT + index, 70)).collect();
+        assert_paid(
+            &fixture.pay(Request { rows, ..build_file(Kind::Transfer, "bonus") }).await.unwrap(),
+            2,
+        );
+        assert!(fixture.pay(may).await.is_err(), "the file is paid again");
+    });
+}

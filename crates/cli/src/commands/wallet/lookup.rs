@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tovana_client::api::ErrorCode;
 use tovana_wallet::{
     Error, Event, Failure, Kind, Outcome, Report, ResumeOptions, Row, SqliteEngine, State,
-    Store as _,
+    Store as _, Transport as _,
 };
 
 use super::error::{PaymentError, PaymentState, explain_refusal};
@@ -26,7 +26,11 @@ pub async fn show_payment(session: &Session, Arguments { id }: Arguments) -> any
     let engine = session.open_connected_engine().await?;
     let stored = engine.get_store().load_record(&id).await?;
     session.timer.extend_for_rows(stored.as_ref().map_or(0, |record| record.rows.len()));
-    let report = session.timer.run_if(true, engine.lookup(&id)).await.flatten()?;
+    let report = session
+        .timer
+        .run_for_rows(Box::pin(engine.lookup(&id)), count_unlisted_rows(&engine, stored.is_some()))
+        .await
+        .flatten()?;
     let (mut value, rows) = describe_report(&report);
     let mut text = match &report.outcome {
         Outcome::Paid => format!("The {} is paid.", report.record),
@@ -38,6 +42,14 @@ pub async fn show_payment(session: &Session, Arguments { id }: Arguments) -> any
         text += "\nThis directory does not hold it, so only rows that have executed are listed.";
     }
     session.console.print_result(&value, text + &rows)
+}
+
+/// A payment that is not stored here has at most as many paid rows as the account has used nonces.
+async fn count_unlisted_rows(engine: &SqliteEngine, is_stored: bool) -> usize {
+    match is_stored {
+        true => 0,
+        false => engine.get_transport().read_account(false).await.map_or(0, |it| it.nonce as usize),
+    }
 }
 
 pub async fn cancel_payment(session: &Session, Arguments { id }: Arguments) -> anyhow::Result<()> {
@@ -71,8 +83,9 @@ pub async fn cancel_payment(session: &Session, Arguments { id }: Arguments) -> a
     };
     let result = {
         let mut cancel = Box::pin(engine.cancel(&id, &on_event));
-        match session.timer.run_if(!spends_coins, &mut cancel).await {
-            // It is another device's deposit or base payment.
+        let count_rows = count_unlisted_rows(&engine, stored.is_some());
+        match session.timer.run_for_rows(&mut cancel, count_rows).await {
+            // A deposit or base payment, of any device, has no timeout.
             Err(_) if waits_for_blocks.load(Ordering::Relaxed) => Ok(cancel.await),
             result => result,
         }

@@ -1,6 +1,7 @@
 //! Applies `--timeout` to all steps of a command together. Prompts do not count.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use tovana_client::ClientError;
@@ -30,6 +31,30 @@ impl Timer {
         self.remaining.update(|remaining| remaining.saturating_add(extension));
     }
 
+    /// Runs `task`, which reads an unknown number of rows. When no time remains, it continues with
+    /// the time for `count_rows`, which is their upper bound.
+    pub async fn run_for_rows<T>(
+        &self,
+        task: impl Future<Output = T>,
+        count_rows: impl Future<Output = usize>,
+    ) -> Result<T, Error> {
+        let mut task = pin!(task);
+        let error = match self.run_if(true, &mut task).await {
+            Err(error) => error,
+            result => return result,
+        };
+        // `task` may hold a lock of the client that `count_rows` needs.
+        let row_count = tokio::select! {
+            output = &mut task => return Ok(output),
+            row_count = tokio::time::timeout(GRACE_PERIOD, count_rows) => row_count.unwrap_or(0),
+        };
+        if row_count < MAX_BATCH_OPERATIONS {
+            return Err(error);
+        }
+        self.extend_for_rows(row_count);
+        self.run_if(true, task).await
+    }
+
     /// Drops `task` when no time remains, if it `is_bounded`.
     pub async fn run_if<T>(
         &self,
@@ -44,5 +69,19 @@ impl Timer {
         self.remaining.update(|remaining| remaining.saturating_sub(start.elapsed()));
         let last_error = "--timeout has passed".to_owned();
         result.map_err(|_| ClientError::Unavailable { elapsed: self.timeout, last_error }.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn read_continues_past_the_timeout_only_for_an_account_with_many_rows() {
+        for (row_count, expected) in [(100, false), (120_000, true)] {
+            let (timer, read) =
+                (Timer::new(Duration::from_secs(30)), tokio::time::sleep(Duration::from_secs(300)));
+            assert_eq!(timer.run_for_rows(read, async { row_count }).await.is_ok(), expected);
+        }
     }
 }
