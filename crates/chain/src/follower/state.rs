@@ -113,10 +113,26 @@ impl State {
         &self,
         access: impl FnOnce(&Store) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
+        self.use_store(access, StoreError::needs_new_copy)
+    }
+
+    /// As [`Self::access_store`], but a failed write starts no repair. It ends the follower.
+    pub fn write_store(
+        &self,
+        write: impl FnOnce(&Store) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        self.use_store(write, StoreError::is_corruption)
+    }
+
+    fn use_store<T>(
+        &self,
+        access: impl FnOnce(&Store) -> Result<T, StoreError>,
+        needs_repair: fn(&StoreError) -> bool,
+    ) -> Result<T, StoreError> {
         let store = self.store.read();
         let result = store.as_ref().ok_or(StoreError::Corrupt("base block file")).and_then(access);
         if let Err(error) = &result
-            && error.needs_new_copy()
+            && needs_repair(error)
             && !self.is_corrupt.send_replace(true)
         {
             tracing::warn!(%error, "the base block store is corrupt; downloading it again");

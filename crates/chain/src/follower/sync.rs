@@ -69,7 +69,7 @@ impl State {
 
     fn store_index(&self, last_height: BaseHeight) -> Result<(), StoreError> {
         let index = self.view.read().index.copy_until(last_height);
-        self.access_store(|store| store.append_index(&index, last_height))?;
+        self.write_store(|store| store.append_index(&index, last_height))?;
         self.view.write().index.retain_heights(|height| height > last_height);
         Ok(())
     }
@@ -173,7 +173,7 @@ impl State {
             return Err(SyncError::Finality(height));
         };
         // A repair must not replace the store between these two steps.
-        Ok(self.access_store(|store| {
+        Ok(self.write_store(|store| {
             store.append_block(&block).map(|()| self.view.write().push_finalized(block))
         })?)
     }
