@@ -239,3 +239,34 @@ async fn a_claimant_that_gives_a_signer_other_labels_is_blamed_for_its_refusal()
     tokio::time::timeout(TIMEOUT, call_counts.wait_for(|count| *count >= 2)).await??;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_that_spends_the_root_of_a_relayed_confirmation_frames_no_claimant() -> Result<()>
+{
+    let fixture = Fixture::acquire().await;
+    let devnet = start_with_long_leases(&fixture).await?;
+    let (keys, claimant) =
+        (bond_standing_watcher(&devnet).await?, devnet.config.derive_keys(HONEST_OPERATOR));
+    let seed = ChannelSeed::derive(&keys, &Digest::ZERO);
+    let root = create_channel_root(&devnet, &seed).await?;
+    let request = offer_channel(&devnet, &keys, HONEST_OPERATOR, &seed, root).await?.1;
+    let acceptance = block_in_place(|| Acceptance::sign(&request.offer, &claimant))?.0;
+
+    devnet.kill_nodes(&[HONEST_OPERATOR]);
+    let (peers, signer) = (devnet.connect_peers(keys.identity)?, devnet.get_address(WATCHER));
+    let call: RelayCall = decode(&encode(&(claimant.get_address(), 3_u8, &request, acceptance)))?;
+    let error = peers.call(&signer, &call, TIMEOUT).await.err().context("no refusal")?;
+    ensure!(error.to_string().contains("the peer is unreachable"), "{error}");
+    let (key, bond) = (seed.derive_key(), devnet.network.genesis.parameters.channel_bond);
+    let output = TxOut::to_key(key.get_output_key(), bond);
+    finalize_package(&devnet, &[sign_spend((root, bond), &key, vec![output])]).await?;
+
+    // Without another operator, a vault has a quorum only if the signer accepts the claimant.
+    devnet.start_node(HONEST_OPERATOR)?;
+    wait_for_final_import(&devnet).await?;
+    devnet.kill_nodes(&[NodeId::Operator(2)]);
+    tokio::time::timeout(TIMEOUT, deposit_vault(&devnet))
+        .await
+        .context("deposits have stopped")?
+        .map(drop)
+}

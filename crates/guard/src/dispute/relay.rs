@@ -173,7 +173,11 @@ async fn forward_call(
     match &call.request {
         AdmittedRequest::Open(request) => Ok(encode(&open_channel(&request.offer).await?.0)),
         AdmittedRequest::Confirm { request, is_verified } => {
-            if !is_verified {
+            if *is_verified {
+                // Since the verification, the watcher may have spent the root, or the offer expired.
+                let result = check_offer(guard, watcher, &claimant, &request.offer).await;
+                result.map_err(Fault::Watcher)?;
+            } else {
                 let (_, graph) = open_channel(&request.offer).await?;
                 check_confirmation(guard, claimant.address, request, &graph)
                     .map_err(Fault::Watcher)?;

@@ -204,7 +204,7 @@ impl ReplicaHandle {
         let (status, head) = client.call(&GetHead { known }).await?;
         let mut vaults = self.get_head_vaults();
         if vault_fetch.is_none_or(|(time, old)| {
-            (old.next_vault_index, old.vault_total) != (status.next_vault_index, status.vault_total)
+            get_vault_version(&old) != get_vault_version(&status)
                 && time.elapsed() >= MIN_VAULT_FETCH_INTERVAL
                 || old.is_synced != status.is_synced
         }) {
@@ -221,6 +221,12 @@ impl ReplicaHandle {
     async fn wait_for_state(&self, predicate: impl FnMut(&State) -> bool) -> ReplicaStatus {
         self.0.subscribe().wait_for(predicate).await.expect("`self` owns the sender").status
     }
+}
+
+/// The vaults are fetched again when this changes. Some changes, such as a cancelled registration,
+/// move neither `next_vault_index` nor `vault_total`, so `imported_height` bounds the copy's age.
+fn get_vault_version(status: &ReplicaStatus) -> impl PartialEq + use<> {
+    (status.imported_height, status.next_vault_index, status.vault_total)
 }
 
 impl SideChain for ReplicaHandle {
@@ -265,10 +271,43 @@ impl SegmentSource for ReplicaHandle {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use tokio::net::UnixStream;
+    use tovana_protocol::BaseHeight;
+    use tovana_transport::link::route;
+    use tovana_transport::serve_link;
+
     use super::*;
 
     #[tokio::test]
     async fn a_failed_call_does_not_show_that_the_replica_lacks_a_segment() {
         assert!(!ReplicaHandle::default().lacks_segment(LogId::default(), 0).await);
+    }
+
+    #[tokio::test]
+    async fn vaults_are_fetched_after_each_import_although_no_total_changes() {
+        let (height, fetch_count) = <(Arc<AtomicU32>, Arc<AtomicU32>)>::default();
+        let get_head = async |height: Arc<AtomicU32>, _: GetHead| {
+            let imported_height = BaseHeight(height.load(Ordering::SeqCst));
+            Ok((ReplicaStatus { imported_height, ..Default::default() }, LedgerSummary::default()))
+        };
+        let get_vaults = async |fetch_count: Arc<AtomicU32>, _: GetHeadVaults| {
+            fetch_count.fetch_add(1, Ordering::SeqCst);
+            Ok(HeadVaults::default())
+        };
+        let (client, server) = UnixStream::pair().unwrap();
+        let routes = route(&height, get_head).merge(route(&fetch_count, get_vaults));
+        tokio::spawn(serve_link(server, routes));
+        let (client, connection) = LinkClient::connect(client).await.unwrap();
+        tokio::spawn(connection);
+
+        let (handle, mut vault_fetch) = (ReplicaHandle::default(), None);
+        for (imported_height, expected_count) in [(7, 1), (7, 1), (8, 2)] {
+            height.store(imported_height, Ordering::SeqCst);
+            tokio::time::sleep(MIN_VAULT_FETCH_INTERVAL).await;
+            handle.poll_head(&client, &mut vault_fetch).await.unwrap();
+            assert_eq!(fetch_count.load(Ordering::SeqCst), expected_count);
+        }
     }
 }

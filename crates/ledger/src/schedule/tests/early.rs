@@ -131,6 +131,20 @@ fn new_standing_watcher_restarts_the_early_window() {
     assert_eq!(fixture.drain_checkpoints(), 100 + EARLY_WINDOW);
 }
 
+/// A vault needs each watcher that is live in the settled roster, so deposits wait for this.
+#[test]
+#[should_panic(expected = "the lapse settles")]
+fn lapse_of_a_lease_settles_early_so_that_deposits_resume() {
+    let mut fixture = Fixture::from_era(Era::NEWEST);
+    fixture.advance_to(LEASE + 1);
+    fixture.post_lease(OTHER_SEED, false);
+    fixture.post_checkpoint(1).unwrap();
+    fixture.advance_to(LEASE + 11);
+    fixture.post_attestation(OTHER_SEED);
+    let delay_blocks = fixture.drain_checkpoints() - LEASE;
+    assert!(delay_blocks <= 60, "the lapse settles after {delay_blocks} blocks");
+}
+
 #[test]
 fn lapsed_lease_counts_for_one_more_availability_window() {
     let mut fixture = Fixture::from_era(Era::NEWEST);
