@@ -17,7 +17,7 @@ pub(super) struct Holder<Id> {
 }
 
 /// Returns holders without which the usage is at most `target`, each from the source that then
-/// holds the most. Peers share half of `target` equally, and lose nothing within their shares.
+/// holds the most. Peers share half of `target` fairly, and lose nothing within their shares.
 pub(super) fn select_victims<Id>(mut holders: Vec<Holder<Id>>, target: usize) -> Vec<Id> {
     let mut total: usize = holders.iter().map(|holder| holder.usage).sum();
     let mut peer_usages = HashMap::<PeerId, usize>::new();
@@ -26,7 +26,7 @@ pub(super) fn select_victims<Id>(mut holders: Vec<Holder<Id>>, target: usize) ->
             *peer_usages.entry(peer).or_default() += holder.usage;
         }
     }
-    let peer_share = target / 2 / peer_usages.len().max(1);
+    let peer_share = compute_fair_share(peer_usages.values().copied().collect(), target / 2);
     holders.retain(|holder| {
         holder.usage > 0 && holder.peer.is_none_or(|peer| peer_usages[&peer] > peer_share)
     });
@@ -50,6 +50,20 @@ pub(super) fn select_victims<Id>(mut holders: Vec<Holder<Id>>, target: usize) ->
         victims.push(holder.id);
     }
     victims
+}
+
+/// Returns the max-min fair share of `capacity`: what light users leave goes to the heavier ones.
+fn compute_fair_share(mut usages: Vec<usize>, mut capacity: usize) -> usize {
+    usages.sort_unstable_by_key(|usage| Reverse(*usage));
+    while let Some(&usage) = usages.last() {
+        let share = capacity / usages.len();
+        if usage > share {
+            return share;
+        }
+        capacity -= usage;
+        usages.pop();
+    }
+    usize::MAX
 }
 
 /// One IPv6 subscriber has a whole /64.
@@ -81,6 +95,19 @@ mod tests {
         let mut holders: Vec<_> = (0..10).map(|id| build_holder(id, 1, 10)).collect();
         holders.push(build_holder(10, 2, 50));
         assert_eq!(select_victims(holders, 120), [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_peer_may_use_the_share_that_other_peers_leave() {
+        for (usage, expected) in [(41, 1), (42, 0)] {
+            let mut holders: Vec<_> = (1..=60).map(|id| build_holder(id, id as u8, 1)).collect();
+            holders.insert(0, build_holder(0, 0, usage));
+            holders[1].usage = 2;
+            for (index, byte) in (52..=60).chain([0]).zip(0..) {
+                holders[index].peer = Some([byte; 32]);
+            }
+            assert_eq!(select_victims(holders, 100)[0], expected);
+        }
     }
 
     #[test]

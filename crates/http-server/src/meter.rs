@@ -66,7 +66,7 @@ impl ConnectionMeter {
         self.peer.get_or_init(|| peer);
     }
 
-    pub(super) fn get_peer(&self) -> Option<PeerId> {
+    pub fn get_peer(&self) -> Option<PeerId> {
         self.peer.get().copied()
     }
 

@@ -49,8 +49,12 @@ impl Replica {
     /// Recovers from `config.data_directory`, and starts to follow or vote.
     pub async fn start(config: Config, base: Follower) -> Result<Self, Failure> {
         let chain = Chain::open(&config, base).await?;
-        let peers =
-            Peers::new(config.peers, config.identity_key.get_address(), config.consensus.is_some());
+        let peers = Peers::new(
+            config.peers,
+            chain.network_id,
+            config.identity_key,
+            config.consensus.is_some(),
+        );
         let cancellation = CancellationToken::new();
         let replica = Self {
             chain: Arc::clone(&chain),

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tovana_api::server::finish_router;
 use tovana_protocol::{Digest, SecretKey};
 use tovana_replica::Failure;
+use tovana_transport::peer::recognize_peers;
 use tovana_transport::{PublicCertificate, build_server_config, serve_link, serve_public_router};
 
 pub use self::context::open_replica;
@@ -59,7 +60,8 @@ impl ReplicaProcess {
             router = router.merge(service.start(&context, &context.metrics, &mut tasks));
         }
         let forward = async move |request: Request| guard.forward_request(request).await;
-        let router = finish_router(wrap_routes(router)).fallback(forward);
+        let router =
+            recognize_peers(&context, finish_router(wrap_routes(router)).fallback(forward));
         // It outlives this function, because the guard would take its end for this process's.
         tokio::spawn(serve_link(inbound, routes::build_routes(&context)));
         tracing::info!(pid = std::process::id(), "replica started");

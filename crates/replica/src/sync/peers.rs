@@ -1,18 +1,20 @@
 //! The HTTP client for other replicas.
 
 use std::io::{self, Read};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use futures::{Stream, StreamExt as _};
 use rand::seq::SliceRandom;
-use reqwest::RequestBuilder;
+use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tovana_api::route::SUBMIT_BATCH_PATH;
 use tovana_api::{BodyError, read_body};
-use tovana_protocol::{Address, DecodeError, decode};
+use tovana_protocol::{Address, DecodeError, NetworkId, SecretKey, decode};
+use tovana_transport::peer::{CREDENTIAL_HEADER, sign_credential};
 use tovana_transport::{MemberClients, PageError, decode_prefix};
 
 use super::frames::read_frames;
@@ -60,6 +62,8 @@ pub struct Peers {
     upload_clients: MemberClients,
     pages: runtime::PageReader,
     directory: watch::Receiver<Vec<Peer>>,
+    network_id: NetworkId,
+    identity_key: Arc<SecretKey>,
     own_address: Address,
     is_operator: bool,
 }
@@ -67,7 +71,8 @@ pub struct Peers {
 impl Peers {
     pub fn new(
         directory: watch::Receiver<Vec<Peer>>,
-        own_address: Address,
+        network_id: NetworkId,
+        identity_key: SecretKey,
         is_operator: bool,
     ) -> Self {
         let clients = MemberClients::new(|identity| {
@@ -84,11 +89,35 @@ impl Peers {
                 .pool_idle_timeout(None)
         });
         let pages = runtime::PageReader::default();
-        Self { clients, stream_clients, upload_clients, pages, directory, own_address, is_operator }
+        let (own_address, identity_key) = (identity_key.get_address(), identity_key.into());
+        Self {
+            clients,
+            stream_clients,
+            upload_clients,
+            pages,
+            directory,
+            network_id,
+            identity_key,
+            own_address,
+            is_operator,
+        }
+    }
+
+    /// Every request carries a credential, or a flood of clients could evict its connection.
+    fn start_request(
+        &self,
+        clients: &MemberClients,
+        method: Method,
+        peer: &Peer,
+        path: &str,
+    ) -> RequestBuilder {
+        let url = format!("{}{path}", peer.url.trim_end_matches('/'));
+        let credential = sign_credential(self.network_id, &self.identity_key, peer.address);
+        clients.get_client(peer.address).request(method, url).header(CREDENTIAL_HEADER, credential)
     }
 
     fn build_request(&self, peer: &Peer, path: &str) -> RequestBuilder {
-        self.clients.get_client(peer.address).get(build_url(peer, path))
+        self.start_request(&self.clients, Method::GET, peer, path)
     }
 
     /// Whether this node has a consensus key.
@@ -191,7 +220,7 @@ impl Peers {
         path: &str,
     ) -> io::Result<impl Stream<Item = io::Result<T>> + use<T>> {
         let peer = self.find_peer(&address).ok_or_else(|| io::Error::other("no URL is known"))?;
-        let request = self.stream_clients.get_client(address).get(build_url(&peer, path));
+        let request = self.start_request(&self.stream_clients, Method::GET, &peer, path);
         let response = runtime::send_request(request).await.and_then(|it| it.error_for_status());
         let frames = read_frames(response.map_err(io::Error::other)?, MAX_VALUE_BYTES);
         let mut directory = self.watch_directory();
@@ -205,17 +234,11 @@ impl Peers {
     /// Hands operations to `peer`, without waiting for their receipts.
     pub async fn submit_batch(&self, peer: &Peer, batch: Vec<u8>) -> Result<(), RequestError> {
         let request = self
-            .upload_clients
-            .get_client(peer.address)
-            .post(build_url(peer, SUBMIT_BATCH_PATH))
+            .start_request(&self.upload_clients, Method::POST, peer, SUBMIT_BATCH_PATH)
             .body(batch);
         runtime::send_request(request).await?.error_for_status()?;
         Ok(())
     }
-}
-
-fn build_url(peer: &Peer, path: &str) -> String {
-    format!("{}{path}", peer.url.trim_end_matches('/'))
 }
 
 /// Returns when the response ends, or when the receiver drops.

@@ -12,6 +12,7 @@ pub(super) const HEADER_BYTES: usize = 1 + 32 + 64;
 pub(super) enum Subject<'a> {
     Request { network_id: NetworkId, name: &'a str, recipient: Address },
     Response { request_digest: Digest },
+    Connection { network_id: NetworkId, recipient: Address },
 }
 
 pub(super) struct Envelope<'a> {
@@ -21,7 +22,7 @@ pub(super) struct Envelope<'a> {
 }
 
 impl Subject<'_> {
-    fn compute_digest(&self, sender: &Address, payload: &[u8]) -> Digest {
+    pub fn compute_digest(&self, sender: &Address, payload: &[u8]) -> Digest {
         Digest::hash_parts(Domain::PeerMessage, &[&encode(&(self, sender)), payload])
     }
 

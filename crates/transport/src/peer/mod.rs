@@ -5,12 +5,14 @@
 //! encrypted and a request can be replayed, so handlers must be idempotent.
 
 mod client;
+mod credential;
 mod envelope;
 mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use client::{Peer, PeerError, Peers};
+pub use credential::{CREDENTIAL_HEADER, recognize_peers, sign_credential};
 pub(crate) use server::AuthenticatedPeer;
 pub use server::route;
 
