@@ -11,4 +11,4 @@
   transfer knows no balance.
 - **Cost.** A transfer beside a withdrawal with an unknown balance is refused by the ledger, and not at once.
 - **Tests.** `unfunded_withdrawals_leave_the_balance_to_transfers`,
-  `request_is_answered_before_its_reads_of_the_nodes_time_out`.
+  `request_is_answered_before_its_reads_of_the_nodes_time_out`, `long_poll_of_a_batch_reads_no_rows_while_it_waits`.

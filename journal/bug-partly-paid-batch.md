@@ -7,3 +7,4 @@
 - **Fix.** After that error the driver looks the batch up, and stores its rows. A batch whose key the ledger has is
   accepted without funds.
 - **Cost.** One lookup for each retry of an unfunded batch.
+- **Tests.** `unfunded_batch_shows_its_paid_rows_and_can_be_cancelled_after_a_lost_database`.

@@ -140,7 +140,26 @@ impl Gateway {
         Ok(self.get_client().open_statement(filter).await?)
     }
 
-    async fn join_entries(&self, entries: Vec<StatementEntry>) -> Result<Vec<ReconciliationEntry>> {
+    /// Returns the account's entry before `entry`, if one base transaction has caused both.
+    async fn read_previous_entry(&self, entry: &StatementEntry) -> Result<Option<StatementEntry>> {
+        let (account, txid) = (Some(self.get_address()), entry.cause.txid);
+        let filter = StatementFilter { account, txid, ..Default::default() };
+        let (mut statement, mut previous) = (self.get_client().open_statement(filter).await?, None);
+        while let Some(entries) = statement.read_page().await? {
+            previous = entries.into_iter().rfind(|it| it.cursor < entry.cursor).or(previous);
+        }
+        Ok(previous)
+    }
+
+    async fn join_entries(
+        &self,
+        mut entries: Vec<StatementEntry>,
+    ) -> Result<Vec<ReconciliationEntry>> {
+        let previous = match entries.first().filter(|it| is_posted_fee(it)) {
+            Some(first) => self.read_previous_entry(first).await?,
+            None => None,
+        };
+        correct_exit_nonces(previous.as_ref(), &mut entries);
         // The nonce of an incoming payment is its sender's.
         let get_own_nonce =
             |it: &StatementEntry| it.cause.nonce.filter(|_| get_sender(it).is_none());
@@ -205,6 +224,29 @@ impl Gateway {
     }
 }
 
+fn is_posted_fee(entry: &StatementEntry) -> bool {
+    entry.change.kind == EntryKind::Fees && entry.cause.txid.is_some()
+}
+
+/// An exit does not use the nonce that it is signed with, so another payment may have that one. The
+/// exit's debit has a substitute nonce, which this copies to the fee of its key, in the next entry.
+/// `previous` precedes `entries`.
+fn correct_exit_nonces<'a>(
+    mut previous: Option<&'a StatementEntry>,
+    entries: &'a mut [StatementEntry],
+) {
+    for entry in entries {
+        if let Some(StatementEntry { change, cause, .. }) = previous
+            && (change.kind, cause.txid) == (EntryKind::Exit, entry.cause.txid)
+            && change.debit > Amount::ZERO
+            && is_posted_fee(entry)
+        {
+            entry.cause.nonce = cause.nonce;
+        }
+        previous = Some(entry);
+    }
+}
+
 impl Reconciliation {
     fn add_entry(&mut self, entry: &ReconciliationEntry) {
         self.credit_total = self.credit_total.saturating_add(entry.credit);
@@ -212,5 +254,50 @@ impl Reconciliation {
         self.fee_total = self.fee_total.saturating_add(entry.fee);
         self.entry_count += 1;
         self.unmatched_count += u64::from(entry.is_unmatched);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_api::{BalanceChange, Cause};
+
+    use super::*;
+
+    const SUBSTITUTE_NONCE: u64 = 1 << 52;
+
+    fn build_entry(kind: EntryKind, debit: u64, nonce: u64, txid: Option<u8>) -> StatementEntry {
+        let change = BalanceChange::new(Address([1; 32]), kind, Amount::ZERO);
+        let txid = txid.map(|byte| Txid([byte; 32]));
+        StatementEntry {
+            cursor: 0,
+            timestamp_ms: 0,
+            change: BalanceChange { debit: Amount(debit), ..change },
+            cause: Cause { nonce: Some(nonce), txid, ..Cause::default() },
+        }
+    }
+
+    #[test]
+    fn only_the_fee_of_an_exit_takes_its_nonce_wherever_a_page_starts() {
+        let rows = [
+            (build_entry(EntryKind::Exit, 5, SUBSTITUTE_NONCE, Some(1)), SUBSTITUTE_NONCE),
+            (build_entry(EntryKind::Fees, 0, 0, Some(1)), SUBSTITUTE_NONCE),
+            // A posted cancellation, in the same transaction.
+            (build_entry(EntryKind::Fees, 0, 1, Some(1)), 1),
+            // The repeat of an exit debits nothing, and pays no fee.
+            (build_entry(EntryKind::Exit, 0, 2, Some(2)), 2),
+            (build_entry(EntryKind::Fees, 0, 3, Some(2)), 3),
+            // Exits without keys, before a posted and a logged cancellation.
+            (build_entry(EntryKind::Exit, 5, SUBSTITUTE_NONCE + 1, Some(3)), SUBSTITUTE_NONCE + 1),
+            (build_entry(EntryKind::Fees, 0, 4, Some(4)), 4),
+            (build_entry(EntryKind::Exit, 5, SUBSTITUTE_NONCE + 2, Some(5)), SUBSTITUTE_NONCE + 2),
+            (build_entry(EntryKind::Fees, 0, 5, None), 5),
+        ];
+        for page_start in 0..rows.len() {
+            let (mut entries, expected): (Vec<_>, Vec<_>) = rows.iter().cloned().unzip();
+            let (earlier, page) = entries.split_at_mut(page_start);
+            correct_exit_nonces(earlier.last(), page);
+            let nonces: Vec<_> = page.iter().filter_map(|entry| entry.cause.nonce).collect();
+            assert_eq!(nonces, expected[page_start..], "page_start is {page_start}");
+        }
     }
 }

@@ -49,7 +49,16 @@ impl Gateway {
         check_kind(&stored.payment, order.get_kind(), ErrorCode::IdempotencyKeyReused)?;
         let signal =
             plan.map_or(Signal::Retry, |plan| Signal::Start(Box::new((stored.clone(), plan))));
-        self.add_link_code(token, self.wait_for_attempt(stored, signal, deadline).await).await
+        let stored = self.wait_for_attempt(stored, signal, deadline).await;
+        // The gateway has not accepted `order`, so it has no open payment with these terms to show.
+        if stored.order.is_none() && stored.payment.is_open() {
+            let message = format!(
+                "id {id:?} was cancelled before this request, and the ledger has not executed the \
+                 cancellation yet; repeat the request for the outcome"
+            );
+            return Err(Error::new(ErrorCode::Unavailable, message));
+        }
+        self.add_link_code(token, stored).await
     }
 
     /// Returns a plan unless a concurrent request has stored the payment first.
