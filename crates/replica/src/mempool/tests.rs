@@ -113,6 +113,19 @@ fn no_operation_that_follows_a_refusal_or_exceeds_the_room_reaches_verification(
 }
 
 #[test]
+#[should_panic(expected = "retries were refused")]
+fn a_congested_node_with_room_admits_a_light_senders_retries_in_any_order() {
+    let (mempool, now) = (Mempool::new(850), Instant::now());
+    submit(&mempool, 1, 0..2_000, now);
+    let retry = |nonce| {
+        assert_eq!(submit(&mempool, 1, 800..801, now), 1, "the congestion has ended");
+        submit(&mempool, 2, nonce..nonce + 1, now)
+    };
+    let refused_count: usize = (0..30).rev().map(retry).sum();
+    assert!(refused_count == 0, "{refused_count} of 30 retries were refused");
+}
+
+#[test]
 fn operations_behind_nonce_gaps_leave_room_for_executable_ones() {
     let (mempool, now) = (Mempool::new(1_000), Instant::now());
     let submit_descending = |sender, count| {
