@@ -1,6 +1,7 @@
 //! Gathers what users ask the node to put on the base ledger into shared transactions.
 
 use std::collections::{HashMap, VecDeque};
+use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,6 +65,12 @@ struct Batch {
     expiry_height: BaseHeight,
 }
 
+/// What one more post can still hold.
+struct Capacity {
+    unit_count: u64,
+    posted_cost: u64,
+}
+
 pub(super) struct Relay {
     state: Mutex<State>,
     arrival: Notify,
@@ -82,6 +89,32 @@ impl Request {
             Self::Connector(_) => 0,
             Self::Operation(bytes) => cost::compute_posted_cost(bytes),
         }
+    }
+}
+
+impl Capacity {
+    fn new(context: &Context) -> Self {
+        let posted_cost = Rules::from_genesis(&context.genesis).get_max_posted_cost();
+        Self { unit_count: MAX_BATCH_UNITS, posted_cost }
+    }
+
+    fn subtract_requests(&self, requests: &[Request]) -> Option<Self> {
+        let posted_cost = requests.iter().map(Request::compute_posted_cost).sum();
+        Some(Self {
+            unit_count: self
+                .unit_count
+                .checked_sub(requests.iter().map(Request::count_units).sum())?,
+            posted_cost: self.posted_cost.checked_sub(posted_cost)?,
+        })
+    }
+
+    fn has_room(&self, requests: &[Request]) -> bool {
+        self.subtract_requests(requests).is_some()
+    }
+
+    /// Takes all of them or none.
+    fn take_requests(&mut self, requests: &[Request]) -> bool {
+        self.subtract_requests(requests).map(|rest| *self = rest).is_some()
     }
 }
 
@@ -202,6 +235,7 @@ impl State {
             batch.requests.iter().for_each(|request| drop(self.assignments.remove(request)));
         }
         let base_fee = Amount(context.broadcaster.get_status().fee_rate);
+        self.replace_late_batches(context, tip);
         let is_budget_left = self.raise_fee_caps(base_fee, tip);
         let batch_count = self.batches.len();
         for unconfirmed_count in self.list_unconfirmed().count().. {
@@ -218,43 +252,57 @@ impl State {
                 None
             };
             let Some(fee_cap) = fee_cap else { break };
-            self.post_batch(context, fee_cap, tip);
+            self.post_batch(context, (Vec::new(), Capacity::new(context)), fee_cap, tip);
         }
         self.batches.len() > batch_count
     }
 
     /// Older posts get the budget first. Returns whether it covered them all.
     fn raise_fee_caps(&mut self, base_fee: Amount, tip: BaseHeight) -> bool {
-        // `base_fee` may understate the market, so only a missed deadline shows that a cap is too low.
-        let is_late = |batch: &Batch| tip >= batch.deadline && batch.fee_cap < Amount(u64::MAX);
-        let has_waiting_user = self.has_urgent_request;
-        let is_blocking = |batch: &Batch| is_late(batch) && (batch.is_awaited || has_waiting_user);
-        let is_blocked = self.list_unconfirmed().any(is_blocking);
-        let guarantee = is_blocked.then(|| self.fee_budget.take_guarantee(tip)).flatten();
-        let mut is_covered = true;
-        for batch in self.batches.iter_mut().filter(|batch| batch.is_unconfirmed()) {
-            if let Some(fee_cap) = guarantee.filter(|_| is_blocking(batch)) {
-                batch.raise_fee_cap(fee_cap);
-            } else if is_covered {
-                let fee_cap = self.fee_budget.raise_fee_cap(batch.fee_cap, base_fee, tip);
-                is_covered = fee_cap.inspect(|fee_cap| batch.raise_fee_cap(*fee_cap)).is_some();
-            }
-        }
-        is_covered
+        self.batches.iter_mut().filter(|batch| batch.is_unconfirmed()).all(|batch| {
+            let fee_cap = self.fee_budget.raise_fee_cap(batch.fee_cap, base_fee, tip);
+            fee_cap.inspect(|fee_cap| batch.raise_fee_cap(*fee_cap)).is_some()
+        })
     }
 
-    fn post_batch(&mut self, context: &Context, fee_cap: Amount, tip: BaseHeight) {
-        let (mut requests, mut unit_count) = (Vec::new(), 0);
-        let mut remaining_cost = Rules::from_genesis(&context.genesis).get_max_posted_cost();
-        while let Some(request) = self.queue.pop_if(|request| {
-            unit_count + request.count_units() <= MAX_BATCH_UNITS
-                && request.compute_posted_cost() <= remaining_cost
-        }) {
-            unit_count += request.count_units();
-            remaining_cost -= request.compute_posted_cost();
+    /// Replaces the late posts that keep a user waiting with one that has no fee cap. The base fee may
+    /// understate the market, so only a missed deadline shows that a cap is too low.
+    fn replace_late_batches(&mut self, context: &Context, tip: BaseHeight) {
+        let has_waiting_user = self.has_urgent_request;
+        let is_blocking = |batch: &Batch| {
+            (batch.is_awaited || has_waiting_user)
+                && batch.is_unconfirmed()
+                && tip >= batch.deadline
+                && batch.fee_cap < Amount(u64::MAX)
+        };
+        if self.batches.iter().any(is_blocking)
+            && let Some(fee_cap) = self.fee_budget.take_guarantee(tip)
+        {
+            let (mut requests, mut capacity) = (Vec::new(), Capacity::new(context));
+            self.batches.retain_mut(|batch| {
+                let is_replaced = is_blocking(batch) && capacity.take_requests(&batch.requests);
+                if is_replaced {
+                    requests.append(&mut batch.requests);
+                }
+                !is_replaced
+            });
+            self.post_batch(context, (requests, capacity), fee_cap, tip);
+        }
+    }
+
+    /// Adds queued requests to `requests`, which come from late posts.
+    fn post_batch(
+        &mut self,
+        context: &Context,
+        (mut requests, mut capacity): (Vec<Request>, Capacity),
+        fee_cap: Amount,
+        tip: BaseHeight,
+    ) {
+        let is_awaited = self.has_urgent_request || !requests.is_empty();
+        while let Some(request) = self.queue.pop_if(|it| capacity.has_room(slice::from_ref(it))) {
+            capacity.take_requests(slice::from_ref(&request));
             requests.push(request);
         }
-        let is_awaited = self.has_urgent_request;
         self.has_urgent_request &= self.queue.len() > 0;
         self.next_spare_height = tip.add_blocks(SPARE_INTERVAL_BLOCKS);
         requests.sort_by_key(|request| matches!(request, Request::Operation(_)));
