@@ -28,6 +28,8 @@ A Reject bids up to the larger of two rates.
 
 - **What the vaults justify.** It is the claimed total / (300 × the blocks until its deadline), between 1/4,096 and 1/64 of its own vault. Buying every block then costs more than the vaults hold, and letting the Rejects
   confirm burns little. The rate falls as the Rejects confirm, so the first may bid twice the mean of what the coins allow, where they had half of it.
+  A model that did not write this emptied those coins with rounds of Claims on full vaults, since each claimant can claim each vault. So once Rejects have taken half, the early bids come from an eighth of the rest.
+  Bidding low from the start would have made it cheap to keep the Rejects out until they bid in full. With enough claimants and vaults the rounds still work, which the dispute capital allows for.
 - **What an ordinary market may need.** This is the old ceiling, but all such bids together take at most half of the coins. More than 1,080 blocks before it is urgent, a Reject gets 1/64 of that.
   The count of those fees is in memory, so a restart lets an attacker take half again, down to the floor.
 
@@ -47,8 +49,8 @@ Three rules of thumb did not survive.
 
 | Rule | Why not |
 |---|---|
-| No other fee ever touches the coins for disputes. | Once Rejects have spent some, no Redeem or Repay could confirm in full blocks, so the coins would never return. Ordinary fees keep 1/4,096 of what lies above half a vault. |
-| A lease never touches them. | A lapsed lease lets vaults be signed without the watcher. It is paced as a move, so burning a coin costs about 300, and it leaves 3/8 of a vault. |
+| No other fee ever touches the coins for disputes. | Once Rejects have spent some, no Redeem or Repay could confirm in full blocks, so the coins would never return. Ordinary fees keep 1/4,096 of what lies above half a vault, and 1/32,768 of anything less. |
+| A lease never touches them. | A lapsed lease lets vaults be signed without the watcher. It is paced as a move, so burning a coin costs about 300, and it leaves 1/8 of a vault. The first version left 3/8, so Rejects could take every coin from a demand, as a model that did not write it found. |
 | A Payout bids at most what it pays. | A small exit is promised at any base fee. It leaves both reserves. |
 
 ## The search
@@ -57,7 +59,16 @@ Three rules of thumb did not survive.
 and then outbids Rejects or moves, or demands data. Up to 40 operators cheat, and exits may have taken two vaults. Smaller vaults are unlimited, and do not count toward the watcher's capital.
 To reach a deadline of 4,320 blocks, it moves the deadline forward and charges the skipped blocks at the last price.
 
-On the old machine, 53 of the first 120 seeds fail.
+On the old machine, with the old cap for data posts, 29 of the first 60 seeds failed. These are among them.
+
+| Seed | What the cheater found |
+|---|---|
+| 7 | Shaped packages take 16 vaults for 1.1 × 10^9. |
+| 56 | Claims on minimum vaults leave 5 × 10^7 of 2.2 × 10^11, and a game then takes 300 vaults. |
+| 35 | The fees of Repays leave 10^8. |
+| 12 | A stranger's Reject has no fee. |
+| 22 | After exits, the watcher bids nothing for demanded data. |
+| 20 | The moves of 40 games leave 1.5 × 10^7 of 1.5 × 10^11. |
 
 It does not run the guard. The transactions' terms are copied from it, and tests in `guard/src/settlement/posting/fees` check the terms of data posts.
 
@@ -69,7 +80,7 @@ It does not run the guard. The transactions' terms are copied from it, and tests
 | The same after two absences | 800 `V` | 179 `V` | **417 `V`** |
 | The moves of 40 games, with no draining | Every vault | 25 `V` | **15 `V`** |
 
-The last price fell, because slower raises are what makes draining expensive. Before, the search found a drain of those moves at less than the coins that it burned.
+The last price fell, because slower raises are what makes draining expensive. Before, draining those moves cost about as much as it burned.
 One Reject for each Claim and one game for each claimant are properties of the vault graph, so no bid policy closes the bold rows. The duty `dispute_capital` names the coins that do.
 It does not make the node unready, because a large network's watcher would then never be ready.
 

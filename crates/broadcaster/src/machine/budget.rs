@@ -20,6 +20,9 @@ const REPAYMENT_SLOT_COUNT: u64 = 512;
 /// keep out the repayments that restore the reserves.
 const RESIDUAL_REJECT_DIVISOR: u64 = 256;
 const RESIDUAL_FEE_DIVISOR: u64 = 4_096;
+/// If disputes have spent even those, ordinary fees have this fraction of the rest. That is at most
+/// about 2% a day.
+const LAST_FEE_DIVISOR: u64 = 32_768;
 
 pub(super) fn sum_outputs<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
     sum_amounts(outputs.into_iter().map(|output| output.value)).to_sat()
@@ -36,11 +39,11 @@ pub fn compute_fixed_reserve(min_reserve: u64, peak_total: u64) -> u64 {
 pub(super) enum Tier {
     /// A presigned move of a challenger. It leaves nothing.
     Game,
-    /// A Reject that bids for a vault of this value. It leaves a third of [`Reserves::disputes`], or
-    /// up to two thirds if the vault is small.
-    VaultReject(u64),
-    /// A lease, a demand or a seal. It leaves half.
+    /// A lease, a demand or a seal. It leaves a sixth of [`Reserves::disputes`].
     MovePost,
+    /// A Reject that bids for a vault of this value. It leaves a third, or up to two thirds if the
+    /// vault is small.
+    VaultReject(u64),
     /// A defence, or a Reject that bids more than its vault justifies. It leaves five sixths.
     Provoked,
     /// It leaves all of it.
@@ -77,7 +80,7 @@ pub(super) struct Budget {
     /// The enforced part of each, in the same way.
     reserves: Reserves,
     /// What the node has paid for Rejects and defences since its start.
-    provoked_fees: u64,
+    pub provoked_fees: u64,
     pending_reserves: ByClass<u64>,
     /// Not paid out, because it pays for the transactions that bring the capital back.
     repayment_reserve: u64,
@@ -174,13 +177,14 @@ impl Budget {
             (balance.saturating_sub(self.pending_reserves.sum_through(Class::Reject)))
                 .saturating_sub(reserve.max(self.fixed_reserve))
         };
-        let residual_fees = compute_fee_coins(4 * sixth) / RESIDUAL_FEE_DIVISOR;
+        let residual_fees = (compute_fee_coins(4 * sixth) / RESIDUAL_FEE_DIVISOR)
+            .max(compute_fee_coins(0) / LAST_FEE_DIVISOR);
         match tier {
             Tier::Game => balance,
             Tier::VaultReject(value) => {
                 compute_reject_coins(4 * sixth - value.min(disputes) / 6 * 2)
             }
-            Tier::MovePost => balance.saturating_sub(3 * sixth),
+            Tier::MovePost => balance.saturating_sub(sixth),
             // Together these take at most half, however many rounds of Claims or games there are.
             Tier::Provoked => compute_reject_coins(5 * sixth)
                 .min(compute_reject_coins(0).saturating_sub(self.provoked_fees) / 2)
@@ -255,6 +259,30 @@ mod tests {
         let budget = machine.compute_budget();
         assert_eq!(Class::ALL.map(|class| budget.pending_reserves[class]), [0, 120, 0, 0]);
         assert_eq!(budget.repayment_reserve, 5_120);
+    }
+
+    #[test]
+    fn each_tier_has_coins_after_every_later_one_has_spent_its_own() {
+        let (mut budget, disputes) = (build_machine().compute_budget(), 600_000_000);
+        (budget.total, budget.reserves) =
+            (1_000_000_000, Reserves { disputes, posts: 100_000_000 });
+        let tiers = [
+            Tier::Ordinary,
+            Tier::ReservedPost,
+            Tier::Provoked,
+            Tier::VaultReject(1),
+            Tier::VaultReject(disputes),
+            Tier::MovePost,
+            Tier::Game,
+        ];
+        let shares = tiers.map(|tier| {
+            let share = budget.get_share(tier);
+            budget.total -= share;
+            share / 100_000_000
+        });
+        assert_eq!(shares, [3, 1, 1, 1, 2, 1, 1]);
+        budget.total = disputes / 3;
+        assert!(budget.get_share(Tier::Ordinary) > 0, "no Repay can restore the coins");
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use tovana_chain::ToBitcoin;
+use tovana_client::Wallet;
 use tovana_guard::health::Duty;
 use tovana_harness::scenarios::build_short_parameters;
 use tovana_harness::scenarios::disputes::WATCHER;
@@ -37,9 +38,15 @@ async fn watcher_with_too_few_coins_for_the_vaults_names_the_amount_and_stays_re
     let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_devnet_config();
     let vault = config.parameters.max_vault_amount.0;
-    config.starting_balance = Amount(120 * vault / config.account_count);
-    config.capital.insert(WATCHER, Amount(4 * vault));
+    config.capital.insert(WATCHER, Amount(7 * vault / 2));
     let network = Network::start(config).await?;
+    let (admin, keys) =
+        (&network.devnet.base_admin, network.devnet.config.get_accounts().derive_account_keys(0));
+    let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(81 * vault));
+    admin.request_coins(vec![coin.to_bitcoin()]).await?;
+    admin.set_block_interval(Some(Duration::from_millis(500))).await?;
+    Wallet::new(network.client.clone(), keys).deposit(Amount(80 * vault), |_| {}).await?;
+    admin.set_block_interval(None).await?;
     let is_failing =
         |status: &NodeStatus| status.failing_duties.contains_key(&Duty::DisputeCapital);
 
@@ -51,7 +58,7 @@ async fn watcher_with_too_few_coins_for_the_vaults_names_the_amount_and_stays_re
     let status = mine_until_status(&network, "the duty fails", is_reported).await?;
     let key = network.devnet.config.derive_keys(WATCHER).payout.get_output_key();
     let coin = TxOut::to_key(key, status.dispute_capital.context("dispute_capital is missing")?);
-    network.devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await?;
+    admin.request_coins(vec![coin.to_bitcoin()]).await?;
     mine_until_status(&network, "the duty recovers", |status| !is_failing(status)).await.map(drop)
 }
 

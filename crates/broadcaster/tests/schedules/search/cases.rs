@@ -38,6 +38,17 @@ fn rounds_of_claims_on_small_vaults_leave_half_of_the_coins() {
 }
 
 #[test]
+fn ten_rounds_of_claims_on_full_vaults_leave_the_coins_for_100_more() {
+    let network = Network { claimant_count: 25, vault_count: 100, is_covered: true };
+    let mut cheater =
+        Cheater::new(start_watcher(VAULT_AMOUNT, 64), Random::seed_from_u64(0), network);
+    cheater.repeat_round(Bait::Claims(VAULT_AMOUNT), 240, u32::MAX, Some(4));
+    cheater.world.run_blocks(6);
+    let gain = cheater.take_vaults(4_320, 0, 0.0);
+    assert!(gain <= cheater.cost, "the cheater gains {gain} for {}", cheater.cost);
+}
+
+#[test]
 fn games_against_the_watchers_own_claims_leave_half_of_its_coins() {
     let mut cheater = start_cheater(VAULT_AMOUNT, 1);
     cheater.repeat_round(Bait::Defences, 240, 0, Some(64));
