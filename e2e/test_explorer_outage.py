@@ -4,6 +4,7 @@ import re
 import subprocess
 from typing import Any
 
+import pytest
 from conftest import Devnet
 from playwright.sync_api import Page, expect
 from sdk_user import pause_mining
@@ -36,6 +37,17 @@ def test_payment_identifier_is_explained(page: Page) -> None:
     identifier = f"transfer-3-{'ab' * 16}"
     submit_search(page, identifier)
     expect(page.locator("#result")).to_contain_text(f"lookup {identifier}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node has an index of salts")
+def test_payment_identifier_is_found(page: Page, devnet: Devnet) -> None:
+    payment = devnet.run_wallet("send", devnet.list_nodes("operator")[0]["address"], "700")
+    address = devnet.run_wallet("address")["address"]
+    signed = fetch_resource(page, f"accounts/{address}/operations/{payment['nonce']}")
+    signed = signed["operation"]["signed"]
+    submit_search(page, f"transfer-{signed['nonce']}-{signed['action']['pay']['identity']['salt']}")
+    expect(page.locator("#result")).to_contain_text(re.compile("Payment final|lookup"))
+    assert "Payment final" in page.locator("#result").inner_text()
 
 
 def test_statement_fits_each_width_and_keeps_its_position(page: Page, devnet: Devnet) -> None:

@@ -82,6 +82,31 @@ test("the wallet pays after the browser has closed its databases", async ({
   expect(await devnet.listDebits(wallet.address)).toEqual([25_000n]);
 });
 
+test("a payment that a full disk refuses is made once there is space", async ({
+  devnet,
+  openPhone,
+}) => {
+  const [{ wallet, mnemonic }, payee] = [await devnet.createUser(), await devnet.createUser(0n)];
+  const phone = await openPhone();
+  await phone.restoreWallet(mnemonic);
+  await phone.submitAmount(`/send/${payee.wallet.address}`, "25");
+  await phone.expectTitle("Review");
+  await phone.page.evaluate(`
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (...parameters) {
+      const request = put.apply(this, parameters);
+      if (!window.hasSpace) this.transaction.abort();
+      return request;
+    }; undefined`);
+  await phone.tap("Send now");
+  await phone.expectText("Free some space. Nothing was sent.");
+  await phone.page.evaluate("window.hasSpace = true");
+  await phone.tap("Try again");
+  await phone.tap("Send now");
+  await phone.expectTitle("Sent");
+  expect(await devnet.listDebits(wallet.address)).toEqual([25_000n]);
+});
+
 test("a deposit that is too small names the next valid amount", async ({ devnet, openPhone }) => {
   const [{ wallet, mnemonic }, phone] = [await devnet.createUser(0n), await openPhone()];
   await devnet.requestCoins(wallet.baseAddress, BALANCE);
@@ -134,4 +159,31 @@ test("a reopened withdrawal shows its step, and Home still shows the base coins"
   await phone.page.context().setOffline(true);
   await phone.tapItem("Withdrawal");
   await expect(findStep()).toHaveText(/^(Waiting for the payout|Confirming)/);
+});
+
+test("a transfer can be cancelled at a zero balance", async ({ devnet, openPhone }) => {
+  const [{ wallet, mnemonic }, payee] = [await devnet.createUser(), await devnet.createUser(0n)];
+  let phone = await openPhone();
+  await phone.restoreWallet(mnemonic);
+  // A request that a route of the page holds would be sent when the page closes.
+  const context = phone.page.context();
+  await context.route(SUBMISSION_URL, (route) => route.abort());
+  await phone.submitAmount(`/send/${payee.wallet.address}`, "25");
+  await phone.tap("Send now");
+  await phone.expectTitle("In progress");
+  const route = new URL(phone.page.url()).hash.slice(1);
+  await context.setOffline(true);
+  await phone.page.close();
+  await wallet.sendPayment(payee.wallet.address, "all", { idempotencyKey: "all" });
+  await devnet.expectBalance(wallet.address, 0n);
+
+  await context.unrouteAll();
+  await context.setOffline(false);
+  phone = await phone.openTab(route);
+  await phone.tap("Cancel this payment");
+  await phone.tap("Yes, cancel it");
+  const outcome = /Not paid|This phone will not send the payment again/;
+  await expect(phone.page.getByRole("main")).toContainText(outcome);
+  test.fail(true, "Only a transfer makes a cancellation final, and that has a fee.");
+  expect(await phone.page.getByRole("heading").innerText()).toBe("Not paid");
 });

@@ -1,7 +1,7 @@
 /** No call of the package `tovana` ignores an argument, keeps a lock, or hides a failure. */
 
-import { Client, parsePaymentRequest, TovanaError, Wallet } from "tovana";
-import { TIMEOUT_MS } from "./support/devnet.js";
+import { Client, parsePaymentRequest, type Progress, TovanaError, Wallet } from "tovana";
+import { BALANCE, TIMEOUT_MS } from "./support/devnet.js";
 import { expect, test } from "./support/fixtures.js";
 
 type Options = Record<string, unknown>;
@@ -132,7 +132,7 @@ test("an abort after any number of steps leaves no lock held", async ({ devnet }
     const idempotencyKey = `order-${stepCount}`;
     const pay = (options: Options) =>
       wallet.sendPayment(payee.wallet.address, 1n, { idempotencyKey, ...options });
-    const onProgress = () => void abortAfterSteps();
+    const onProgress = ({ event }: Progress) => event === "stored" && abortAfterSteps();
     await expect(pay({ signal: controller.signal, onProgress })).rejects.toThrow("aborted");
     await pay({ signal: AbortSignal.timeout(TIMEOUT_MS) });
   }
@@ -151,6 +151,14 @@ test("closing a wallet during a payment leaves it to the next one", async ({ dev
   );
   await (await devnet.openWallet(mnemonic)).sendPayment(recipient, 7n, options);
   expect(await devnet.listDebits(wallet.address)).toEqual([7n]);
+});
+
+test("the quoted fee of a withdrawal is all that it costs", async ({ devnet }) => {
+  const { wallet } = await devnet.createUser();
+  const amount = BALANCE - (await devnet.client.quoteWithdrawalFee(1, { amount: BALANCE }));
+  const rows = [{ payee: wallet.baseAddress, amount }];
+  const plan = await wallet.prepareOperation({ kind: "withdrawal", rows, idempotencyKey: "all" });
+  expect(plan.quote.total).toBe(BALANCE);
 });
 
 test("collectLink and cancelLink throw unless the wallet has the funds", async ({ devnet }) => {

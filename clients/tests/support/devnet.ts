@@ -205,6 +205,12 @@ export class Devnet {
     for (const groupId of this.#pausedGroupIds) process.kill(-groupId, "SIGSTOP");
   }
 
+  /** A request to a killed operator fails at once, and one to a paused operator times out. */
+  async killOperators(): Promise<void> {
+    await this.pauseOperators();
+    for (const groupId of this.#pausedGroupIds.splice(0)) process.kill(-groupId, "SIGKILL");
+  }
+
   resumeOperators(): void {
     for (const groupId of this.#pausedGroupIds.splice(0)) process.kill(-groupId, "SIGCONT");
     this.#runningNodes = this.network.nodes;

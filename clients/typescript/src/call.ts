@@ -32,12 +32,14 @@ export async function runCall<T>(
   signal?.throwIfAborted();
   const controller = new AbortController();
   const forwardAbort = () => controller.abort(signal?.reason);
+  let hasCallbackFailed = false as boolean;
   const call: Call = {
     aborted: new Promise((resolve) => controller.signal.addEventListener("abort", resolve)),
     onEvent(progress) {
       try {
         onProgress?.(progress);
       } catch (error) {
+        hasCallbackFailed = true;
         controller.abort(error);
       }
     },
@@ -45,7 +47,8 @@ export async function runCall<T>(
   signal?.addEventListener("abort", forwardAbort);
   try {
     const result = await start(call);
-    controller.signal.throwIfAborted();
+    // A result that precedes an abort is returned, because a repeat may not give it again.
+    if (hasCallbackFailed) controller.signal.throwIfAborted();
     return result as T;
   } catch (error) {
     controller.signal.throwIfAborted();

@@ -106,7 +106,7 @@ export class Client {
     );
   }
 
-  /** Returns the payer's fee for each withdrawal of a batch whose mean amount is `amount`. */
+  /** Returns all fees of each withdrawal of a batch whose mean amount is `amount`. */
   async quoteWithdrawalFee(
     withdrawalCount = 1,
     options: CallOptions & { amount?: bigint } = {},

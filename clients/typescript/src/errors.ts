@@ -11,7 +11,7 @@ export class TovanaError extends Error {
   readonly code: string;
   /** The payment, if the call has stored it. While its `state` is `open`, it may still execute. */
   declare readonly operation?: Operation;
-  /** The link, if its collection or cancellation has begun. While it is `open`, repeat the call. */
+  /** Set once a link's call has begun. Repeat it unless the code is `collected` or `cancelled`. */
   declare readonly link?: LinkStatus;
   /** With the code `dropped_by_takeover`: the position or cursor from which to read again. */
   declare readonly resumeFrom?: bigint;

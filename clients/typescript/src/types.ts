@@ -190,9 +190,12 @@ export interface StoredRow extends Terms {
   txid: string | null;
 }
 
-/** `index` is that of a withdrawal's row. `confirmationCount` may fall after a reorg. */
+/**
+ * A payment is open from `storing` on, and durable at `stored`. `index` is that of a withdrawal's
+ * row. `confirmationCount` may fall after a reorg.
+ */
 export type Progress =
-  | { event: "stored"; id: string }
+  | { event: "storing" | "stored"; id: string }
   | { event: "waiting" | "requesting_connector" | "certifying" }
   | { event: "progress"; paidCount: number; rowCount: number }
   | { event: "signed"; nonce: bigint }
@@ -245,5 +248,6 @@ export interface LinkResult {
   state: "paid";
   error: null;
   status: LinkStatus;
+  /** A collection is new only in the store that has made it, and only once. */
   isRepeat: boolean;
 }

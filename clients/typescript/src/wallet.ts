@@ -187,14 +187,33 @@ export class Wallet {
     return checkText("link", (await this.#pay({ kind: "link", amount }, options)).link);
   }
 
-  /** Moves the link's amount to this account, or throws if another has it. It is safe to repeat. */
-  collectLink(link: string, options: CallOptions = {}): Promise<LinkResult> {
-    return this.#spendLink(link, false, options);
+  /**
+   * Moves the link's amount to this account, or throws if another has it. It is safe to repeat. With
+   * `acknowledges: false`, each repeat finds the collection new until `acknowledgeLink`.
+   */
+  async collectLink(
+    link: string,
+    options: CallOptions & { acknowledges?: boolean } = {},
+  ): Promise<LinkResult> {
+    const callOptions = checkOptions(options, "acknowledges");
+    const acknowledges = checkFlag("acknowledges", options.acknowledges, true);
+    return requireFunds(
+      await runCall(callOptions, (call) =>
+        this.#native.collectLink(checkText("link", link), acknowledges, call),
+      ),
+    );
+  }
+
+  /** Records that the user has seen the collection of `link`. From then on it is a repeat. */
+  acknowledgeLink(link: string): Promise<void> {
+    return runCall({}, () => this.#native.acknowledgeLink(checkText("link", link)));
   }
 
   /** Takes back the funds of an own link, or throws if it is collected first. It is safe to repeat. */
-  cancelLink(link: string, options: CallOptions = {}): Promise<LinkResult> {
-    return this.#spendLink(link, true, options);
+  async cancelLink(link: string, options: CallOptions = {}): Promise<LinkResult> {
+    return requireFunds(
+      await runCall(options, (call) => this.#native.cancelLink(checkText("link", link), call)),
+    );
   }
 
   /** Withdraws a link's funds with no operator. It is safe to repeat with the same `destination`. */
@@ -312,15 +331,6 @@ export class Wallet {
     );
     return exit.finally(() => store.close());
   }
-
-  async #spendLink(link: string, isCancelling: boolean, options: CallOptions): Promise<LinkResult> {
-    const result = await runCall<LinkResult | { error: ErrorFields; status: LinkStatus }>(
-      options,
-      (call) => this.#native.spendLink(checkText("link", link), isCancelling, call),
-    );
-    if (result.error !== null) throw new TovanaError({ ...result.error, link: result.status });
-    return result;
-  }
 }
 
 async function openAccountStore(
@@ -357,4 +367,9 @@ function requirePaid(operation: Operation): Operation {
   if (error === null) return operation;
   const message = `idempotencyKey ${JSON.stringify(idempotencyKey)} is ${state}: ${error.message}`;
   throw new TovanaError({ code: error.code, message, operation });
+}
+
+function requireFunds(result: LinkResult | { error: ErrorFields; status: LinkStatus }): LinkResult {
+  if (result.error === null) return result;
+  throw new TovanaError({ ...result.error, link: result.status });
 }

@@ -149,7 +149,9 @@ impl Client {
         call: Call,
     ) -> Result<u64> {
         let quote = self.sdk.quote_withdrawal_fee(withdrawal_count, Amount(amount));
-        call.run_task(async { Ok(quote.await?.0) }).await
+        // Each withdrawal has a key, whose record the ledger charges for.
+        let record_fee = self.sdk.get_rules().get_fees().record_fee;
+        call.run_task(async { Ok(quote.await?.saturating_add(record_fee).0) }).await
     }
 
     #[wasm_bindgen(js_name = readLink)]

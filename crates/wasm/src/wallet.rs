@@ -8,7 +8,7 @@ use tovana_client as sdk;
 use tovana_keys::{Keys, format_base_address, parse_base_address};
 use tovana_protocol::Amount;
 use tovana_wallet::{
-    self as engine, ClientTransport, Engine, Kind, Method, PaymentRequest, Record, Report,
+    self as engine, ClientTransport, Engine, Kind, Method, Outcome, PaymentRequest, Record, Report,
     ResumeOptions, State, Store as _, json,
 };
 use wasm_bindgen::prelude::*;
@@ -192,25 +192,37 @@ impl Wallet {
         .await
     }
 
-    #[wasm_bindgen(js_name = spendLink)]
-    pub async fn spend_link(
+    #[wasm_bindgen(js_name = collectLink)]
+    pub async fn collect_link(
         &self,
         link: String,
-        is_cancelling: bool,
+        acknowledges: bool,
         call: Call,
     ) -> Result<JsValue> {
         let link = link.parse()?;
+        let mut report =
+            call.run_task(async { Ok(self.engine.collect_link(&link).await?) }).await?;
+        // An abort must not end this write, because no later call would find the collection new.
+        if acknowledges
+            && matches!(report.outcome, Outcome::Paid)
+            && !report.is_repeat
+            && let Err(error) = self.engine.acknowledge_link(&link).await
+        {
+            report.outcome = Outcome::Open(error);
+        }
+        Ok(convert_value(&json::describe_link_report(&report)))
+    }
+
+    #[wasm_bindgen(js_name = acknowledgeLink)]
+    pub async fn acknowledge_link(&self, link: String) -> Result<()> {
+        Ok(self.engine.acknowledge_link(&link.parse()?).await?)
+    }
+
+    #[wasm_bindgen(js_name = cancelLink)]
+    pub async fn cancel_link(&self, link: String, call: Call) -> Result<JsValue> {
+        let link = link.parse()?;
         call.run_query(async {
-            Ok(json::describe_link_report(&match is_cancelling {
-                true => self.engine.cancel_link(&link).await?,
-                false => {
-                    let report = self.engine.collect_link(&link).await?;
-                    if matches!(report.outcome, engine::Outcome::Paid) && !report.is_repeat {
-                        self.engine.acknowledge_link(&link).await?;
-                    }
-                    report
-                }
-            }))
+            Ok(json::describe_link_report(&self.engine.cancel_link(&link).await?))
         })
         .await
     }

@@ -142,7 +142,9 @@ function listItems(operations: StoredOperation[], limit: number): HistoryItem[] 
     const { kind, rows, createdMs, idempotencyKey } = operation;
     if (kind === "transfer" || kind === "deposit") continue;
     const unlisted = rows.filter(
-      (it) => it.state === "paid" && (it.nonce === null || !nonces.has(it.nonce)),
+      (it) =>
+        it.state === "paid" &&
+        (kind === "base_payment" || (it.nonce !== null && !nonces.has(it.nonce))),
     );
     if (unlisted.length === 0) continue;
     items.splice(items.findLastIndex((it) => it.timeMs <= createdMs) + 1, 0, {

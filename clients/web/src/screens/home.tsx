@@ -11,11 +11,13 @@ import {
   Settings,
   ShieldAlert,
 } from "lucide-preact";
+import { formatLinkUrl } from "tovana";
 import { useQuery } from "../components/hooks";
 import { Item } from "../components/lists";
 import { Notice } from "../components/notices";
 import { Screen } from "../components/screen";
 import type { ProvedBalance } from "../state/account";
+import { listUnseenCollections } from "../state/collection";
 import { readRemainder } from "../state/move";
 import { getSession } from "../state/session";
 import { formatAmount, formatTime } from "../text/format";
@@ -32,6 +34,11 @@ export function HomeScreen() {
   const remainder = useQuery(
     () => readRemainder(false),
     () => secrets.retiredMnemonics.length > 0,
+    POLL_INTERVAL_MS,
+  ).value;
+  const collections = useQuery(
+    listUnseenCollections,
+    () => !!getSession().secrets.collectingLinks?.length,
     POLL_INTERVAL_MS,
   ).value;
   const actions = [
@@ -74,6 +81,16 @@ export function HomeScreen() {
               />
             );
           })}
+        {collections?.map(({ link, address, amount }) => (
+          <Item
+            key={address}
+            icon={Link}
+            title={labels.link}
+            subtitle={labels.needsAttention}
+            value={<b>{formatAmount(amount)}</b>}
+            target={formatLinkUrl(link, "").slice(1)}
+          />
+        ))}
         {(secrets.isMovePending || !!remainder?.amount) && (
           <Item
             icon={KeyRound}

@@ -2,12 +2,14 @@
 
 import { useSignal } from "@preact/signals";
 import { Check, X } from "lucide-preact";
-import { formatLinkUrl, type LinkStatus, parseLink, TovanaError } from "tovana";
+import { useEffect, useMemo, useRef } from "preact/hooks";
+import { formatLinkUrl, type LinkResult, type LinkStatus, parseLink, TovanaError } from "tovana";
 import { useAction, useQuery } from "../components/hooks";
 import { LanguageSelect } from "../components/language-select";
 import { ErrorNotice, Notice, Spinner } from "../components/notices";
 import { Screen } from "../components/screen";
 import { SharedCode } from "../components/sharing";
+import { collectLink } from "../state/collection";
 import { connectClient } from "../state/network";
 import { getWalletUrl } from "../state/router";
 import { getSession, session } from "../state/session";
@@ -25,32 +27,56 @@ export function LinkScreen({ link }: { link: string }) {
   const wallet = session.value?.wallet;
   const [labels, action] = [text.value, useAction()];
   const view = useSignal<"summary" | "agent" | "create" | "exit">("summary");
-  const result = useSignal<LinkStatus | undefined>(undefined);
-  /** Whether this screen has tried to collect, so that a collection by this wallet is its own. */
-  const hasTried = useSignal(false);
+  /** The end of the link, as a call of this screen has found it. */
+  const result = useSignal<{ status: LinkStatus; isNew?: boolean } | undefined>(undefined);
+  const hasTriedToCancel = useSignal(false);
+  const unmounting = useMemo(() => new AbortController(), []);
+  useEffect(() => () => unmounting.abort(), []);
   const readLink = async (signal: AbortSignal) => {
     const client = await connectClient();
     parseInput("invalidCode", () => parseLink(link));
     return (wallet ?? client).readLink(link, { signal });
   };
   const query = useQuery(readLink, canChange);
-  const status = result.value ?? query.value;
-  const spendLink = async (isCancelling: boolean) => {
+  const status = result.value?.status ?? query.value;
+  const showFailure = (error: unknown) => {
+    if (!(error instanceof TovanaError && error.link) || canChange(error.link)) throw error;
+    result.value = { status: error.link };
+  };
+  const showCollection = ({ status, isRepeat }: LinkResult) =>
+    (result.value = { status, isNew: !isRepeat });
+  const startCollection = () =>
+    action.run(() => collectLink(link, unmounting.signal, showCollection).catch(showFailure));
+  const cancelLink = async () => {
     const { wallet, account } = getSession();
-    const isFirstAttempt = !hasTried.value;
-    hasTried.value = true;
-    try {
-      const outcome = await (isCancelling ? wallet.cancelLink(link) : wallet.collectLink(link));
-      if (isFirstAttempt && outcome.isRepeat && !isCancelling) hasTried.value = false;
-      result.value = outcome.status;
-    } catch (error) {
-      if (!(error instanceof TovanaError && error.link) || canChange(error.link)) throw error;
-      result.value = error.link;
-    }
+    hasTriedToCancel.value = true;
+    await wallet.cancelLink(link).then(({ status }) => (result.value = { status }), showFailure);
     account.requestRefresh();
   };
+  // Only this phone's store knows whether it has made the collection, and has yet to show it.
+  const isUnchecked = !result.value && !!wallet && status?.recipient === wallet.address;
+  const hasChecked = useRef(false);
+  useEffect(() => {
+    if (!isUnchecked || action.isBusy || hasChecked.current) return;
+    hasChecked.current = true;
+    startCollection();
+  }, [isUnchecked, action.isBusy]);
   const showSummary = () => (view.value = "summary");
 
+  if (result.value)
+    return <EndedLinkScreen {...result.value} hasTriedToCancel={hasTriedToCancel.value} />;
+  if (isUnchecked) {
+    return (
+      <Screen title={labels.link}>
+        <ErrorNotice error={action.error} />
+        {action.error === undefined ? (
+          <Spinner />
+        ) : (
+          <button onClick={startCollection}>{labels.tryAgain}</button>
+        )}
+      </Screen>
+    );
+  }
   if (view.value === "create") return <CreateScreen back={showSummary} keepsRoute />;
   if (view.value === "exit") return <LinkExitScreen link={link} back={showSummary} />;
   const isNetworkDown =
@@ -74,7 +100,7 @@ export function LinkScreen({ link }: { link: string }) {
   }
   const amount = <p class="figure">{formatAmount(status.amount)}</p>;
   if (status.state !== "open" && !action.isBusy)
-    return <EndedLinkScreen status={status} isNew={hasTried.value} />;
+    return <EndedLinkScreen status={status} hasTriedToCancel={hasTriedToCancel.value} />;
   const code = <SharedCode code={formatLinkUrl(link, getWalletUrl())} />;
   if (view.value === "agent") {
     return (
@@ -92,11 +118,7 @@ export function LinkScreen({ link }: { link: string }) {
         <p class="muted">{labels.linkWarning}</p>
         {code}
         <ErrorNotice error={action.error} />
-        <button
-          class="plain"
-          aria-busy={action.isBusy}
-          onClick={() => action.run(() => spendLink(true))}
-        >
+        <button class="plain" aria-busy={action.isBusy} onClick={() => action.run(cancelLink)}>
           {labels.cancelLink}
         </button>
         <p class="muted centered">{labels.cancelLinkHint}</p>
@@ -104,7 +126,7 @@ export function LinkScreen({ link }: { link: string }) {
       </Screen>
     );
   }
-  const collect = () => (wallet ? action.run(() => spendLink(false)) : (view.value = "create"));
+  const collect = () => (wallet ? startCollection() : (view.value = "create"));
   return (
     <Screen
       title={labels.moneyForYou}
@@ -127,11 +149,19 @@ export function LinkScreen({ link }: { link: string }) {
 }
 
 /** An agent pays cash on `Collected`, so a link that this wallet collected earlier looks different. */
-function EndedLinkScreen({ status, isNew }: { status: LinkStatus; isNew: boolean }) {
+function EndedLinkScreen({
+  status,
+  isNew = false,
+  hasTriedToCancel,
+}: {
+  status: LinkStatus;
+  isNew?: boolean;
+  hasTriedToCancel: boolean;
+}) {
   const labels = text.value;
   const isCollector =
     status.state === "collected" && status.recipient === session.value?.wallet.address;
-  const isCancelledLate = status.isOwn && isNew && status.state === "collected";
+  const isCancelledLate = hasTriedToCancel && status.state === "collected";
   const isSuccess =
     (isCollector && isNew) || (status.isOwn && status.state !== "unfunded" && !isCancelledLate);
   const explanations = {

@@ -24,6 +24,8 @@ export interface Secrets {
   isMovePending: boolean;
   /** The links whose forced exit has begun, until the user has seen its outcome. */
   exitingLinks?: LinkExit[];
+  /** The links whose collection has begun, until the user has seen its outcome. */
+  collectingLinks?: string[];
 }
 
 export interface LinkExit {

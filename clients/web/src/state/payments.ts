@@ -160,9 +160,21 @@ export class PaymentTracker {
       const onProgress = (progress: Progress) =>
         progress.event === "stored" ? track(progress.id) : listener?.(progress);
       const execution = plan.execute({ signal: controller.signal, onProgress });
-      // A payment that was stored before has no such event.
-      execution.then((operation) => track(operation.idempotencyKey), reject);
+      // A payment that was stored before has no such event, nor has one whose first write fails.
+      const trackResult = async ({ idempotencyKey, error }: Operation) => {
+        if (!listener && error?.code === "storage" && !(await this.#mayBeStored(idempotencyKey)))
+          throw new TovanaError(error);
+        track(idempotencyKey);
+      };
+      execution.then(trackResult).catch(reject);
     });
+  }
+
+  #mayBeStored(key: string): Promise<boolean> {
+    return this.wallet.listUnfinishedOperations().then(
+      (stored) => stored.some((it) => it.idempotencyKey === key),
+      () => true,
+    );
   }
 
   #resumeStored(stored: StoredOperation): void {

@@ -92,6 +92,14 @@ export async function storeLinkExit(link: string, exit?: LinkExit): Promise<void
   session.value = { ...getSession(), secrets };
 }
 
+export async function storeCollection(link: string, isUnseen: boolean): Promise<void> {
+  const secrets = await updateKeystore(getSession().key, (stored) => {
+    const others = stored.collectingLinks?.filter((it) => it !== link) ?? [];
+    return { ...stored, collectingLinks: isUnseen ? [...others, link] : others };
+  });
+  session.value = { ...getSession(), secrets };
+}
+
 /** Keeps the old key, and stores the new one before any funds move to it. */
 export async function replaceKey(mnemonic: string): Promise<void> {
   const { key } = getSession();
