@@ -173,6 +173,11 @@ impl Archive {
         self.shared.is_mirror_writable.store(is_writable, Ordering::Relaxed);
     }
 
+    /// Whether a file is known that no location has.
+    pub fn has_absent_files(&self) -> bool {
+        self.faults.lock().values().any(ArchiveError::is_absent)
+    }
+
     /// Forgets the faults of files that no location has, and returns whether there were any. It is
     /// for an owner that recomputes such files, and may no longer name them.
     pub fn remove_absent_faults(&self) -> bool {
@@ -286,6 +291,11 @@ impl Archive {
             (copy.read_size(path).await.ok()? >= end).then_some(())
         };
         join_all(self.list_copies().iter().map(&check_copy)).await.iter().all(Option::is_some)
+    }
+
+    /// Reads the whole file only if a copy lacks it.
+    pub(crate) fn complete_pack(&self, id: PackId) -> Result<(), ArchiveError> {
+        if block_on(self.is_complete(id)) { Ok(()) } else { self.scrub_pack(id).map(drop) }
     }
 
     pub(crate) fn list_faulty_packs(&self) -> Vec<PackId> {

@@ -19,6 +19,8 @@ use crate::{Archive, ArchiveError, PackId, Row};
 
 const FANOUT_BITS: u32 = 6;
 const FANOUT: u64 = 1 << FANOUT_BITS;
+/// Bounds the time for which a repair delays the archiving of new chunks.
+const COPIED_CHUNKS_PER_CALL: usize = 256;
 /// The row of a segments pack that has the digests of its segments.
 const DIGESTS_KEY: u64 = u64::MAX;
 
@@ -180,6 +182,34 @@ impl ChunkTree {
             index /= FANOUT;
         }
         Ok(packs)
+    }
+
+    /// Starts a repair of this tree. See [`Self::copy_next_chunks`].
+    #[must_use]
+    pub fn to_empty(&self) -> Self {
+        Self { chunk_level: self.chunk_level, chunk_count: 0, open_lists: Vec::new() }
+    }
+
+    /// Appends some chunks of `source` that still have their files. Returns whether no location has
+    /// the next one, whose data the owner must then get from a peer and append.
+    pub fn copy_next_chunks(
+        &mut self,
+        archive: &Archive,
+        source: &Self,
+    ) -> Result<bool, ArchiveError> {
+        for index in (self.chunk_count..source.chunk_count).take(COPIED_CHUNKS_PER_CALL) {
+            let result = source.find_node(archive, 0, index).and_then(|node| {
+                let mut packs = node.segments.into_iter().chain([node.pack]);
+                packs.try_for_each(|pack| archive.complete_pack(pack)).map(|()| node)
+            });
+            // A listed location without even the first chunk may be an empty mount point.
+            let is_mounted = index > 0 || archive.get_config().locations.is_empty();
+            match result {
+                Err(error) if error.is_absent() && is_mounted => return Ok(true),
+                result => *self = self.append_node(archive, result?)?,
+            }
+        }
+        Ok(false)
     }
 
     fn append_node(&self, archive: &Archive, mut node: Node) -> Result<Self, ArchiveError> {

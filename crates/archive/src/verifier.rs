@@ -88,6 +88,11 @@ impl Verifier {
         self.needs_reset |= !self.is_in_full_pass();
     }
 
+    /// Makes the next step start from the owner's current value, which has replaced other files.
+    pub fn cancel_pass(&mut self) {
+        self.pass = None;
+    }
+
     /// Whether the next step has work to do at once.
     pub fn is_in_pass(&self) -> bool {
         self.pass.is_some()

@@ -8,14 +8,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tovana_archive::{Archive, ArchiveError, Scrubber, Verifier};
+use tovana_archive::{Archive, ArchiveError, ChunkTree, Scrubber, Verifier};
 use tovana_ledger::Queries as _;
 
 use crate::chain::Chain;
 use crate::store::ArchivedIndex;
+use crate::sync::{Peers, download_chunk};
 use crate::{StoreError, run_blocking, runtime};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Each attempt may download a whole chunk from every peer.
+const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(20);
 const MERGE_STEPS_PER_CHUNK: usize = 8;
 
 /// The last error of each of the two tasks.
@@ -25,6 +28,16 @@ pub struct ArchiveStatus {
     scrubber: Mutex<Option<ArchiveError>>,
     /// Whether every copy is known to have every file.
     is_complete: AtomicBool,
+    /// Set when a repair has replaced the files of some chunks.
+    has_replaced_chunks: AtomicBool,
+}
+
+#[derive(Default)]
+struct Repair {
+    /// The first chunks of the tree that will replace the log's.
+    tree: Option<ChunkTree>,
+    /// When no peer served the next chunk.
+    failure_time: Option<runtime::Instant>,
 }
 
 /// Checks the files of the log or of the index.
@@ -82,11 +95,12 @@ pub async fn retry_after_archive_errors<F: Future<Output = StoreError>>(
 }
 
 /// Returns only if the local disk fails.
-pub async fn archive_history(chain: Arc<Chain>) -> StoreError {
+pub async fn archive_history(chain: Arc<Chain>, peers: Peers) -> StoreError {
     wait_for_first_chunk(&chain).await;
+    let mut repair = Repair::default();
     loop {
         chain.metrics.archived_segment_count.set(chain.log.count_archived_segments().cast_signed());
-        let (has_advanced, error) = match run_step(&chain).await {
+        let (has_advanced, error) = match run_step(&chain, &peers, &mut repair).await {
             Ok(has_advanced) => (has_advanced, None),
             Err(StoreError::Archive(error)) => (false, Some(error)),
             Err(error) => return error,
@@ -156,9 +170,14 @@ fn record_error(last_error: &Mutex<Option<ArchiveError>>, error: Option<ArchiveE
 
 /// Gives each job one turn, so that a long merge delays no new chunk, and one that fails stops no
 /// other. Returns whether any has advanced.
-async fn run_step(chain: &Arc<Chain>) -> Result<bool, StoreError> {
+async fn run_step(
+    chain: &Arc<Chain>,
+    peers: &Peers,
+    repair: &mut Repair,
+) -> Result<bool, StoreError> {
     let mut results = vec![update_index(chain, upload_index_chunk).await];
     results.push(archive_log_chunk(chain).await);
+    results.push(repair_log_chunks(chain, peers, repair).await);
     // Each entry is merged once for each level, so merges need several turns for each chunk.
     for _ in 0..MERGE_STEPS_PER_CHUNK {
         results.push(update_index(chain, advance_merge).await);
@@ -227,8 +246,50 @@ async fn archive_log_chunk(chain: &Arc<Chain>) -> Result<bool, StoreError> {
     Ok(true)
 }
 
+/// Replaces the chunks that no location has, as after a backup that copied the archive before the log.
+/// The old tree stays until the new one has every chunk.
+async fn repair_log_chunks(
+    chain: &Arc<Chain>,
+    peers: &Peers,
+    repair: &mut Repair,
+) -> Result<bool, StoreError> {
+    if !chain.log.archive.has_absent_files() {
+        repair.tree = None;
+        return Ok(false);
+    }
+    if repair.failure_time.is_some_and(|time| time.elapsed() < REPAIR_RETRY_DELAY) {
+        return Ok(false);
+    }
+    let (source, archive) = (chain.log.get_chunks(), chain.log.archive.clone());
+    let mut tree = repair.tree.clone().unwrap_or_else(|| source.to_empty());
+    let (is_absent, mut tree) =
+        run_blocking(move || tree.copy_next_chunks(&archive, &source).map(|it| (it, tree))).await?;
+    repair.tree = Some(tree.clone());
+    if is_absent {
+        let Some(longer) = download_chunk(chain, peers, &tree).await? else {
+            repair.failure_time = Some(runtime::Instant::now());
+            return Ok(false);
+        };
+        tracing::warn!(chunk_index = tree.count_chunks(), "archived a lost chunk again");
+        tree = longer;
+    }
+    if tree.count_segments() < chain.log.count_archived_segments() {
+        repair.tree = Some(tree);
+        return Ok(true);
+    }
+    repair.tree = None;
+    chain.run_write(|chain| chain.log.replace_chunks(tree)).await?;
+    chain.log.archive.remove_absent_faults();
+    chain.archive_status.has_replaced_chunks.store(true, Ordering::Relaxed);
+    Ok(false)
+}
+
 /// Returns whether every copy has every file.
 fn check_next_parts(chain: &Chain, [log, index]: &mut [Checker; 2]) -> Result<bool, StoreError> {
+    if chain.archive_status.has_replaced_chunks.swap(false, Ordering::Relaxed) {
+        chain.log.archive.remove_absent_faults();
+        log.verifier.cancel_pass();
+    }
     let (chunks, archive) = (chain.log.get_chunks(), chain.log.archive.clone());
     let count = chunks.count_chunks();
     let list_packs = move |part| chunks.list_packs(&archive, part);
@@ -249,8 +310,7 @@ fn check_next_parts(chain: &Chain, [log, index]: &mut [Checker; 2]) -> Result<bo
     {
         // The index is older than the archive, as after a restored backup: later merges have deleted
         // its files. The log is whole, so the volume is mounted and a rebuild can succeed.
-        let cause = Box::new(error.clone().into());
-        return chain.index.access(|_| Err(StoreError::Index(cause)));
+        return Err(chain.index.record_damage(error.clone().into()));
     }
     let index_scrub = index.scrubber.run_step(count, list_packs);
 

@@ -175,7 +175,7 @@ impl Tasks {
         tasks.spawn("retained logs", remove_retained_logs(chain()));
         tasks.spawn("cold records", evict_cold_records(chain()));
         tasks.spawn("cold files", maintain_cold_files(chain()));
-        tasks.spawn("archiver", archive_history(chain()));
+        tasks.spawn("archiver", archive_history(chain(), peers()));
         tasks.spawn("archive scrubber", scrub_archive(chain()));
         tasks.spawn("payment streams", wake_payment_waiters(chain()));
         let is_operator = self.peers.is_operator();

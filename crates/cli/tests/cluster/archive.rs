@@ -7,7 +7,7 @@ use anyhow::{Context as _, Result};
 use tovana_client::NodeError;
 use tovana_client::api::{ErrorCode, route};
 use tovana_guard::health::Duty;
-use tovana_harness::devnet::{BlockConsumer, Devnet, DevnetConfig};
+use tovana_harness::devnet::{BlockConsumer, Devnet, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::NodeStatus;
@@ -63,7 +63,8 @@ async fn archive_and_defend(config: DevnetConfig) -> Result<()> {
     devnet.start_node(WATCHER)?;
     mine_until(&devnet, "the old pages and segments have left the disk", async || {
         Ok(!pages.iter().flatten().any(|path| path.exists())
-            && count_archived_segments(&devnet).await? > receipt.proof.segment_proof.leaf_index)
+            && count_archived_segments(&devnet, WATCHER).await?
+                > receipt.proof.segment_proof.leaf_index)
     })
     .await?;
 
@@ -156,8 +157,8 @@ async fn mine_until(
     }
 }
 
-async fn count_archived_segments(devnet: &Devnet) -> Result<u64> {
-    let url = format!("http://{}/metrics", devnet.get_listen_addresses(WATCHER).admin);
+pub async fn count_archived_segments(devnet: &Devnet, node: NodeId) -> Result<u64> {
+    let url = format!("http://{}/metrics", devnet.get_listen_addresses(node).admin);
     let metrics = reqwest::get(url).await?.text().await?;
     let value =
         metrics.lines().find_map(|line| line.strip_prefix("tovana_side_archived_segments "));

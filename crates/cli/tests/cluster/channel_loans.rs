@@ -3,7 +3,6 @@
 use anyhow::{Context as _, Result, ensure};
 use tovana_chain::{Keys, ToProtocol as _};
 use tovana_guard::peer_requests::{BorrowChannel, FindSpare};
-use tovana_harness::check::Claim;
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::scenarios::Run;
 use tovana_harness::scenarios::disputes::{
@@ -15,10 +14,12 @@ use tovana_ledger::Rules;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, Digest, Domain, decode, encode};
 
+use crate::damaged_files::{kill_node, replace_directory};
 use crate::dispute_adversary::{create_output, finalize_package, sign_spend, skip_vault_indexes};
 use crate::dispute_steps::{
     CHEATER, SPARE_COUNT, TIMEOUT, build_config, deposit_until, restart_as, wait_for_spares,
 };
+use crate::lender_outage::start_with_false_claim;
 use crate::support::{Fixture, assert_passed};
 
 const VAULT_AMOUNT: Amount = Amount(1_000_000);
@@ -27,12 +28,12 @@ const VAULT_AMOUNT: Amount = Amount(1_000_000);
 async fn borrow_spare(
     devnet: &Devnet,
     borrower: &Keys,
-    claim: &Claim,
+    claim_txid: bitcoin::Txid,
 ) -> Result<(bitcoin::OutPoint, bool)> {
     let (genesis, lender) = (&devnet.network.genesis, devnet.config.derive_keys(WATCHER));
     let amount = Rules::from_genesis(genesis).get_loan_bond(&genesis.parameters);
     let terms =
-        (claim.txid.to_protocol(), borrower.get_address(), borrower.payout.get_output_key());
+        (claim_txid.to_protocol(), borrower.get_address(), borrower.payout.get_output_key());
     let digest = Digest::hash_value(Domain::LoanBond, &(genesis.compute_network_id(), terms));
     let script = bitcoin::ScriptBuf::new_op_return(digest.0).into_bytes();
     let payment = TxOut::to_key(lender.claim.get_output_key(), amount);
@@ -75,7 +76,7 @@ async fn a_stranger_wins_although_idle_accomplices_borrow_spares() -> Result<()>
         let mut bonds = Vec::new();
         for index in 1..SPARE_COUNT {
             let accomplice = Keys::from_seed([index as u8; 32]);
-            let (bond, is_lent) = borrow_spare(&run.devnet, &accomplice, &claim).await?;
+            let (bond, is_lent) = borrow_spare(&run.devnet, &accomplice, claim.txid).await?;
             ensure!(is_lent, "accomplice {index} got no spare");
             bonds.push(bond);
         }
@@ -111,7 +112,8 @@ async fn a_bond_for_a_true_claim_gets_no_seed_and_no_refund() -> Result<()> {
             Ok(result.is_err_and(|error| format!("{error:#}").contains("is true")))
         })
         .await?;
-        let (bond, is_lent) = borrow_spare(&run.devnet, &Keys::from_seed([1; 32]), &claim).await?;
+        let (bond, is_lent) =
+            borrow_spare(&run.devnet, &Keys::from_seed([1; 32]), claim.txid).await?;
         ensure!(!is_lent, "the borrower can lose the bond in the lender's root");
         require_kept_bond(&run.devnet, bond).await
     });
@@ -132,4 +134,32 @@ async fn a_claimant_signs_no_vault_while_it_withholds_spares() -> Result<()> {
     devnet.config.misbehaviours.clear();
     devnet.restart_nodes(&[CHEATER])?;
     deposit_until(&devnet, true).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_lender_lends_no_spare_twice() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, claim_txid) = start_with_false_claim(&fixture).await?;
+    // The claimant replaces no spare.
+    devnet.kill_nodes(&[CHEATER]);
+    let directory = devnet.config.get_node_directory(WATCHER);
+    let copy_volumes = async |source: &str, destination: &str| {
+        kill_node(&devnet, WATCHER).await?;
+        for name in ["data", "data.mirror"] {
+            let get_path = |prefix| directory.join(format!("{prefix}{name}"));
+            replace_directory(&get_path(source), &get_path(destination))?;
+        }
+        devnet.start_node(WATCHER)
+    };
+    copy_volumes("", "backup-").await?;
+    let mut loan_count = 0;
+    for index in 0..=SPARE_COUNT {
+        let borrower = Keys::from_seed([index as u8 + 2; 32]);
+        loan_count += usize::from(borrow_spare(&devnet, &borrower, claim_txid).await?.1);
+        if index == 0 {
+            copy_volumes("backup-", "").await?;
+        }
+    }
+    assert_eq!(loan_count, SPARE_COUNT);
+    Ok(())
 }

@@ -63,7 +63,7 @@ async fn wait_for_bond(devnet: &Devnet, log_path: &Path) -> Result<bitcoin::Txid
 }
 
 /// Funds a stranger, stops the base clock, and returns a false Claim that no member challenges.
-async fn start_with_false_claim(fixture: &Fixture) -> Result<(Devnet, bitcoin::Txid)> {
+pub async fn start_with_false_claim(fixture: &Fixture) -> Result<(Devnet, bitcoin::Txid)> {
     let mut config = build_config(fixture);
     config.misbehaviours.insert(WATCHER, "without:challenger".into());
     let devnet = Devnet::start(config).await?;

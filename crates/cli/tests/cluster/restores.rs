@@ -25,6 +25,7 @@ use tovana_node::NodeStatus;
 use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::Era;
 
+use crate::archive::count_archived_segments;
 use crate::dispute_delays::wait_for_log;
 use crate::dispute_steps::{CHEATER, TIMEOUT, finalize_spend, get_cheater, restart_as};
 use crate::eras::{run_upgrade, sign_deposit};
@@ -293,4 +294,37 @@ async fn a_peer_serves_no_sweep_without_the_graph_that_verifies_it() -> Result<(
     graphs.iter().try_for_each(|path| fs::write(path, [0; 64]))?;
     devnet.start_node(holder)?;
     wait_for_sweeps(0).await
+}
+
+/// A backup of a running node has that state, if it copies the archive first.
+#[tokio::test(flavor = "multi_thread")]
+async fn chunks_that_the_archive_lacks_are_downloaded_again() -> Result<()> {
+    let (fixture, node) = (Fixture::acquire().await, NodeId::Operator(1));
+    let config = DevnetConfig { snapshot_interval_operations: Some(100), ..build_config(&fixture) };
+    let devnet = Devnet::start(config).await?;
+    let path = devnet.config.get_node_directory(node).join("node.toml");
+    let options = "archive_window_blocks = 0\narchive_chunk_segments = 2\n";
+    fs::write(&path, format!("{options}{}", fs::read_to_string(&path)?))?;
+    devnet.restart_nodes(&[node])?;
+    // The replica then has a file that lists its first 64 chunks.
+    let trees = devnet.config.get_data_directory(node).join("records/settlement-archive");
+    wait_until("140 segments are archived", 4 * TIMEOUT, async || {
+        let archived_count = count_archived_segments(&devnet, node).await?;
+        Ok(archived_count >= 140 && !list_files(&trees).is_empty())
+    })
+    .await?;
+    devnet.base_admin.set_block_interval(SLOW_BLOCK_INTERVAL).await?;
+    let url = format!("{}/v1/sync/commits?height=0&segment_count=0", devnet.get_api_url(node));
+
+    devnet.kill_nodes(&[node]);
+    let archive = devnet.config.get_data_directory(node).join("archive");
+    for (index, path) in list_relative_paths(&archive).into_iter().enumerate() {
+        if index % 2 == 0 || path.iter().any(|name| name == "markers") {
+            fs::remove_file(archive.join(path))?;
+        }
+    }
+    devnet.start_node(node)?;
+    wait_for_status(&devnet, node, |status| status.is_ready).await?;
+    assert!(reqwest::get(url).await?.error_for_status()?.bytes().await?.len() > 1_000);
+    Ok(())
 }

@@ -6,7 +6,7 @@ use anyhow::{Context as _, ensure};
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_dispute::{ChannelPhase, FinalizedChain, Outcome};
 use tovana_keys::{BaseKey, ToBitcoin, ToProtocol};
-use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Transaction, TxIn, TxOut};
+use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Transaction, TxIn, TxOut, Txid};
 use tovana_protocol::game::Verdict;
 use tovana_protocol::{Address, Amount, Signature};
 use tovana_transport::run_blocking;
@@ -20,6 +20,8 @@ use super::loan::{
 use super::prefetcher::get_prefetched_signature;
 use super::records::{Channel, ChannelKind, HeldChannel};
 use super::seed_cipher::SeedCipher;
+use super::tasks::retry_with_backoff;
+use super::unrecorded_bonds::{list_unrecorded_loans, load_earlier_bonds};
 use crate::{Guard, NodeKind, Service};
 
 pub fn build_service(guard: &Guard) -> Service {
@@ -30,15 +32,20 @@ pub fn build_service(guard: &Guard) -> Service {
             guard.store.check_mirror().is_ok(),
             "its mirror is failing, so it cannot record a loan"
         );
-        ensure!(find_spare(guard, &claim)?.is_some(), "no spare covers Claim {claim_txid}");
+        ensure!(find_spare(guard, &claim, None)?.is_some(), "no spare covers Claim {claim_txid}");
         Ok(())
     });
     let borrow = build_blocking_route(guard, lend_channel);
     Service::from_task("lender", settle_bonds).with_routes(find.merge(borrow))
 }
 
-fn find_spare(guard: &Guard, claim: &FinalClaim) -> anyhow::Result<Option<Arc<HeldChannel>>> {
+fn find_spare(
+    guard: &Guard,
+    claim: &FinalClaim,
+    bond_txid: Option<Txid>,
+) -> anyhow::Result<Option<Arc<HeldChannel>>> {
     let chain = ChainView::require_current(guard)?;
+    let mut unrecorded_heights = list_unrecorded_loans(guard, bond_txid)?;
     for held in guard.channels.list_held() {
         if held.channel.kind == ChannelKind::Spare
             && !held.is_borrowed()
@@ -48,7 +55,11 @@ fn find_spare(guard: &Guard, claim: &FinalClaim) -> anyhow::Result<Option<Arc<He
             && chain.is_live(&held.channel)?
             && find_reject_signature(guard, &held, claim)?.is_some()
         {
-            return Ok(Some(held));
+            let start_height = held.channel.get_start_height();
+            match unrecorded_heights.iter().position(|height| start_height <= *height) {
+                Some(index) => _ = unrecorded_heights.swap_remove(index),
+                None => return Ok(Some(held)),
+            }
         }
     }
     Ok(None)
@@ -81,7 +92,7 @@ fn lend_channel(
     let loan = guard.channels.get_or_insert_loan(bond_txid, || {
         let is_open = amount == get_loan_bond(guard)
             && claim.check_open(guard, terms.claim_txid, LoanStep::BondFinal).is_ok();
-        let spare = find_spare(guard, &claim)?.filter(|_| is_open);
+        let spare = find_spare(guard, &claim, Some(bond_txid))?.filter(|_| is_open);
         let challenge_window = guard.genesis.parameters.challenge_window;
         Ok(Loan {
             bond_txid,
@@ -107,6 +118,7 @@ fn lend_channel(
 
 async fn settle_bonds(guard: Guard) -> anyhow::Result<()> {
     let mut heights = guard.base.subscribe();
+    retry_with_backoff("listing the bonds of loans", || load_earlier_bonds(&guard)).await;
     if guard.kind != NodeKind::Watcher {
         return Ok(());
     }

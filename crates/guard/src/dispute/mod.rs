@@ -58,6 +58,7 @@ pub mod setup;
 mod spare_refusals;
 mod store;
 mod tasks;
+mod unrecorded_bonds;
 
 pub(crate) use acceptor::get_unsigned_reject_index;
 pub use borrower::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};

@@ -19,6 +19,16 @@ impl Log {
         self.chunks.read().count_segments()
     }
 
+    /// Stores a tree that names other files for the same segments.
+    pub fn replace_chunks(&self, chunks: ChunkTree) -> Result<(), StoreError> {
+        let count = self.count_archived_segments();
+        assert_eq!(chunks.count_segments(), count, "only the archiver changes the chunks");
+        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
+        batch.insert(&self.metadata, CHUNKS_KEY, encode(&chunks));
+        *self.chunks.write() = Arc::new(chunks);
+        self.continuity.commit_batch(batch)
+    }
+
     /// Writes the next chunk to the archive, and changes nothing local. It must have settled.
     pub fn upload_next_chunk(&self) -> Result<ChunkTree, StoreError> {
         let chunks = self.get_chunks();

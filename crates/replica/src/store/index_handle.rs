@@ -53,12 +53,15 @@ impl IndexHandle {
         access: impl FnOnce(&Index) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         access(&*self.lock_index()?).map_err(|error| match error {
-            StoreError::Index(cause) if may_be_damage(&cause) => {
-                self.damage.send_if_modified(|it| it.replace(*cause).is_none());
-                StoreError::IndexDamaged
-            }
+            StoreError::Index(cause) if may_be_damage(&cause) => self.record_damage(*cause),
             error => error,
         })
+    }
+
+    /// Makes the supervisor replace the index. Returns the error with which the caller must end.
+    pub fn record_damage(&self, cause: StoreError) -> StoreError {
+        self.damage.send_if_modified(|it| it.replace(cause).is_none());
+        StoreError::IndexDamaged
     }
 
     pub fn is_damaged(&self) -> bool {

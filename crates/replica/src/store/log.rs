@@ -487,7 +487,7 @@ impl Log {
         Ok(has_root && self.compute_root(segment_count)? == log_root)
     }
 
-    fn read_node(&self, level: u32, index: u64) -> Result<Digest, StoreError> {
+    pub fn read_node(&self, level: u32, index: u64) -> Result<Digest, StoreError> {
         match self.read_value(&self.nodes, build_node_key(level, index))? {
             None if index < self.count_archived_segments() >> level => {
                 Ok(self.get_chunks().read_merkle_node(&self.archive, level, index)?)

@@ -3,6 +3,7 @@
 //! Requests are query strings and responses are Borsh. No peer is trusted: blocks are checked
 //! against certificates, and segments against the log root that the caller names.
 
+mod archived_chunks;
 mod backfill;
 mod carryover;
 mod download;
@@ -21,6 +22,7 @@ mod snapshot;
 
 use std::time::Duration;
 
+pub use self::archived_chunks::download_chunk;
 pub use self::backfill::fill_gaps;
 pub use self::carryover::collect_carryover;
 pub use self::download::{SyncError, verify_first_page};

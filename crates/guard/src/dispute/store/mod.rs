@@ -32,6 +32,7 @@ use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, HeldChannel};
 use super::relay::Refusal;
 use super::setup::PendingChannel;
 use super::spare_refusals::SpareRefusals;
+use super::unrecorded_bonds::EarlierBonds;
 use crate::health::Duty;
 
 const ACCEPTED: RecordTable<ChannelId, AcceptedChannel> = RecordTable::new("accepted-channels");
@@ -54,6 +55,7 @@ pub struct Channels {
     loans: IndexedTable<Txid, Loan>,
     /// Held from choosing a spare until its loan is stored, so that a seed is lent once.
     lending_lock: Mutex<()>,
+    pub(super) earlier_bonds: EarlierBonds,
     /// The held channels whose acceptance was lost or absent at the last check.
     damaged_ids: RwLock<HashSet<ChannelId>>,
     retired_ids: RwLock<HashSet<ChannelId>>,
@@ -87,6 +89,7 @@ impl Channels {
             held: IndexedTable::new(store, HELD),
             loans: IndexedTable::new(store, LOANS),
             lending_lock: Mutex::default(),
+            earlier_bonds: EarlierBonds::default(),
             damaged_ids: RwLock::default(),
             retired_ids: RwLock::default(),
             announced: RwLock::new(database.list(ANNOUNCED)?.into_iter().collect()),

@@ -17,6 +17,7 @@ use tovana_transport::run_blocking;
 
 use super::archiver::{Archiver, Progress};
 use super::download::Downloader;
+use super::repair::repair_chunks;
 use crate::Guard;
 use crate::completeness::DataKind;
 use crate::health::Duty;
@@ -53,6 +54,7 @@ pub(super) async fn run(guard: &Guard, downloader: &Downloader) -> anyhow::Resul
         never = report_health => never,
         result = move_pages(guard, downloader, page_result) => result,
         result = move_snapshots(guard, &moved_snapshots, snapshot_result) => result,
+        result = repair_chunks(guard, downloader) => result,
         result = scrub_chunks(guard, scrub_result) => result,
         result = scrub_snapshots(guard, &moved_snapshots, snapshot_scrub_result) => result,
     }

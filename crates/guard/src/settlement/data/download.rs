@@ -110,7 +110,7 @@ impl Downloader {
     }
 
     /// Asks one peer first, because it usually has the data, and then several at a time.
-    async fn fetch_segments(
+    pub async fn fetch_segments(
         &self,
         log: LogId,
         start: u64,

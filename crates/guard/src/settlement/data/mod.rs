@@ -15,6 +15,7 @@ mod index;
 mod lost_disk_tests;
 mod migration;
 mod page;
+mod repair;
 mod server;
 mod service;
 #[cfg(test)]
