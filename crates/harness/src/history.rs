@@ -18,8 +18,8 @@ use tokio_util::task::task_tracker::{TaskTracker, TrackedFuture};
 use tovana_client::api::ApiError;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{
-    Address, Amount, BaseHeight, CertifiedHeader, Digest, Header, InclusionProof, OperationId,
-    Receipt, SideHeight, Vault, Withdrawal,
+    Address, Amount, BaseHeight, CertifiedHeader, Digest, Header, InclusionProof, Operation,
+    OperationId, Receipt, SideHeight, Vault, Withdrawal,
 };
 use tovana_storage::{ExistingFile, open_output_file};
 
@@ -154,6 +154,15 @@ impl DepositRecord {
 }
 
 impl WithdrawalRecord {
+    /// A withdrawal that is submitted again may take another nonce, and so another identifier.
+    pub fn set_receipt(&mut self, receipt: &Receipt) {
+        self.acknowledgement = Some(receipt.into());
+        if let (Some(request), Operation::Signed(signed)) = (&mut self.request, &receipt.operation)
+        {
+            (request.id, request.nonce) = (receipt.operation.compute_id(), signed.nonce);
+        }
+    }
+
     /// Starts the record of a withdrawal that begins now.
     pub fn new(sender: Address, amount: Amount) -> Self {
         let now_us = get_unix_time_us();
@@ -281,4 +290,35 @@ pub fn read_history(
 
 pub fn get_unix_time_us() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::Actor::User;
+    use tovana_ledger::testkit::TestNetwork;
+    use tovana_protocol::{Era, FinalityCertificate, FormatVersion, SignedAction, merkle};
+
+    use super::*;
+
+    #[test]
+    fn receipt_with_another_nonce_replaces_the_recorded_identifier() {
+        let mut network = TestNetwork::start(Era::NEWEST);
+        let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
+        let [first, second] = [0, 1].map(|nonce| {
+            let (key, action) = (User(0).derive_key(), TestNetwork::build_exit(&withdrawal));
+            Operation::from(SignedAction::sign(&network.config.network_id, &key, nonce, action))
+        });
+        let mut record = WithdrawalRecord::new(User(0).get_address(), withdrawal.amount);
+        let (id, submitted_tip) = (first.compute_id(), BaseHeight(0));
+        record.request = Some(WithdrawalRequest { id, nonce: 0, withdrawal, submitted_tip });
+        let path = merkle::Proof { leaf_index: 0, leaf_count: 1, siblings: Vec::new() };
+        let proof = InclusionProof { operation_proof: path.clone(), segment_proof: path };
+        let certificate = FinalityCertificate { epoch: 0, view: 1, parent_view: 0, votes: vec![] };
+        let header = Header::from_genesis(&network.genesis);
+        let (certified_header, expected) =
+            (CertifiedHeader { header, certificate }, second.compute_id());
+        let version = FormatVersion::V1;
+        record.set_receipt(&Receipt { version, operation: second, proof, certified_header });
+        assert_eq!(record.request.map(|it| (it.id, it.nonce)), Some((expected, 1)));
+    }
 }

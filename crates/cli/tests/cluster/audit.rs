@@ -94,6 +94,7 @@ async fn audit_survives_broken_connections() {
         for url in urls.chain([&mut network.base_url]) {
             insert_faulty_proxy(url, &mut proxies).await?;
         }
+        network.nodes[1].api_url = "http://127.0.0.1:1".to_owned();
         let history = HistoryWriter::create(&directory)?;
         history.copy_requests(&run.options.output_directory)?;
         network.save(&directory.join(NETWORK_FILE_NAME))?;
@@ -102,5 +103,8 @@ async fn audit_survives_broken_connections() {
     };
     let config = fixture.options.build_devnet_config();
     assert_passed(Run::execute(&fixture.options, config, script).await.unwrap());
-    assert_eq!(assert_passed(check_directory(&directory).unwrap()).checks, Check::ALL);
+    let report = assert_passed(check_directory(&directory).unwrap());
+    assert_eq!(report.checks, Check::ALL);
+    let network = Network::load(&directory.join(NETWORK_FILE_NAME)).unwrap();
+    assert_eq!(report.unreachable_nodes, [network.nodes[1].address]);
 }

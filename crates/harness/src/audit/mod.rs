@@ -35,6 +35,7 @@ pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) struct Auditor<'a> {
     client: &'a Client,
     nodes: NodePool<'a>,
+    unreachable_nodes: BTreeSet<Address>,
 }
 
 /// Audits a devnet that this process did not start, and whose base clock keeps running. It reads
@@ -57,8 +58,14 @@ impl<'a> Auditor<'a> {
     /// Keeps those of `nodes` that answer.
     pub async fn connect(client: &'a Client, nodes: &'a [NodeClient]) -> anyhow::Result<Self> {
         let probe_node = async |node: &'a NodeClient| is_reachable(node).await.then_some(node);
-        let nodes = join_all(nodes.iter().map(probe_node)).await.into_iter().flatten();
-        Ok(Self { client, nodes: NodePool::new(nodes)? })
+        let reachable = join_all(nodes.iter().map(probe_node)).await;
+        let unreachable = nodes.iter().zip(&reachable).filter(|(_, answer)| answer.is_none());
+        let unreachable_nodes = unreachable.map(|(node, _)| node.get_entry().address).collect();
+        Ok(Self {
+            client,
+            nodes: NodePool::new(reachable.into_iter().flatten())?,
+            unreachable_nodes,
+        })
     }
 
     /// Adds the final state, the side log and the rest of the base chain to `output_directory`.
@@ -139,6 +146,7 @@ impl<'a> Auditor<'a> {
             unproven_operations,
             equivocations: equivocations.await?.concat(),
             failed_nodes: BTreeMap::new(),
+            unreachable_nodes: self.unreachable_nodes.clone(),
         })
     }
 

@@ -57,6 +57,9 @@ pub struct LedgerAudit {
     /// The nodes that stopped answering or gave a wrong answer, each with its first failure.
     #[serde(default)]
     pub failed_nodes: BTreeMap<Address, String>,
+    /// The nodes that did not answer the first request, and were not audited.
+    #[serde(default)]
+    pub unreachable_nodes: BTreeSet<Address>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -140,6 +140,7 @@ impl<'a> AuditedRun<'a> {
                 "missing evidence: the history has {count} requests, and the audit saw {expected}"
             ),
         );
+        report.unreachable_nodes = Vec::from_iter(self.ledger.unreachable_nodes.iter().copied());
         for (address, failure) in &self.ledger.failed_nodes {
             report.add_violation(format!("{address} failed the audit at {failure}"));
         }

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::Context as _;
 use serde::Serialize;
 use serde_json::Value;
+use tovana_protocol::Address;
 
 pub const REPORT_FILE_NAME: &str = "report.json";
 
@@ -114,6 +115,9 @@ pub struct Report {
     pub checks: Vec<Check>,
     /// The others, each with the reason.
     pub skipped_checks: BTreeMap<Check, &'static str>,
+    /// The nodes that the audit did not reach, and so did not check.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unreachable_nodes: Vec<Address>,
     pub violation_count: usize,
     pub violations: Vec<String>,
     /// The length of `violations` when the last check started.

@@ -191,7 +191,7 @@ impl Users {
             let record_progress = |progress| match progress {
                 WithdrawalProgress::Acknowledged { receipt } => {
                     self.history.keep_certificate(&receipt.certified_header);
-                    record.acknowledgement = Some((&*receipt).into());
+                    record.set_receipt(&receipt);
                 }
                 WithdrawalProgress::Escalating { tip } => record.forced_tip = Some(tip),
                 // An abandoned request must not count a Payout that is still in the mempool.
