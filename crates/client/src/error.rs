@@ -47,6 +47,11 @@ pub enum ClientError {
     InsufficientBalance { balance: Amount, required: Amount },
     #[error("amount {0} is out of range; expected at least 1, and no overflow with the fee")]
     InvalidAmount(Amount),
+    #[error(
+        "amount {amount} exceeds the limit of {limit} for one withdrawal, which an upgrade has set \
+         since it was signed; cancel it, and then repeat it"
+    )]
+    WithdrawalTooLarge { amount: Amount, limit: Amount },
     #[error("fee {fee} is below the minimum of {minimum}")]
     FeeTooLow { fee: Amount, minimum: Amount },
     #[error("the base ledger is congested, and the fee of {fee} would exceed the amount {amount}")]
@@ -146,9 +151,9 @@ impl ClientError {
             Self::InsufficientBalance { .. } | Self::InsufficientCoins { .. } => {
                 Some(ErrorCode::InsufficientBalance)
             }
-            Self::InvalidAmount(_) | Self::TooManyWithdrawals { .. } => {
-                Some(ErrorCode::InvalidAmount)
-            }
+            Self::InvalidAmount(_)
+            | Self::WithdrawalTooLarge { .. }
+            | Self::TooManyWithdrawals { .. } => Some(ErrorCode::InvalidAmount),
             Self::DroppedEntries { .. } | Self::DroppedPayments { .. } => {
                 Some(ErrorCode::DroppedByTakeover)
             }

@@ -15,6 +15,7 @@ use tovana_protocol::{
 
 use crate::api::{CustodyRequest, HistoryQuery, PaymentQuery, ReceiptResponse, route};
 use crate::directory::compute_retry_delay;
+use crate::poll::Poll;
 use crate::takeovers::Numbering::Positions;
 use crate::{Client, ClientError, NodeClient, NodeError, Takeovers};
 
@@ -111,11 +112,18 @@ impl Client {
 
     /// Returns the `after` with which [`Self::stream_payments`] yields only later payments.
     pub async fn find_last_position(&self, recipient: Address) -> Result<u64, ClientError> {
-        // In this order, a takeover between the two reads causes an error, and no repeat.
-        let takeovers = self.list_takeovers().await?;
-        let query = HistoryQuery { before: None, limit: Some(1) };
-        let page = self.list_history(recipient, &query).await?;
-        Ok(page.entries.first().map_or(0, |entry| takeovers.add_gaps(Positions, entry.position)))
+        // A node that lists the end of the history has a recent head, and so every takeover.
+        let ask = |node: NodeClient| async move {
+            let query = HistoryQuery { before: None, limit: Some(1) };
+            // In this order, a takeover between the two reads causes an error, and no repeat.
+            let scan = self.scan_takeovers(&node).await?;
+            let page = node.call(&route::LIST_HISTORY, &[&recipient], &query).await?;
+            Ok((page.entries.first().map(|entry| entry.position), scan))
+        };
+        let poll = Poll::for_read(self, self.get_honest_threshold());
+        let (position, scan) = poll.run(self, ask, PartialEq::eq).await?;
+        let takeovers = self.accept_scan(scan);
+        Ok(position.map_or(0, |position| takeovers.add_gaps(Positions, position)))
     }
 }
 

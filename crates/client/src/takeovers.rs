@@ -32,6 +32,8 @@ struct Takeover {
 pub(crate) struct TakeoverScan {
     pub takeovers: Takeovers,
     next_height: SideHeight,
+    /// The epoch that the last change starts.
+    epoch: u64,
 }
 
 /// A way to number the contents of the log.
@@ -79,14 +81,31 @@ impl Takeovers {
     }
 }
 
+impl TakeoverScan {
+    /// A takeover starts an epoch, so a scan that ends in an earlier one may lack it.
+    fn require_epoch(self, epoch: u64) -> Result<Self, NodeError> {
+        if self.epoch < epoch {
+            let reason =
+                format_args!("the committee changes end in epoch {}, before {epoch}", self.epoch);
+            return Err(NodeError::from_invalid(reason));
+        }
+        Ok(self)
+    }
+}
+
 impl Client {
     /// Lists the takeovers on which `f + 1` nodes agree. The verifier's list would not do, because
     /// it learns of a committee only when a certificate needs it.
     pub async fn list_takeovers(&self) -> Result<Takeovers, ClientError> {
+        self.list_takeovers_up_to(0).await
+    }
+
+    /// Like [`Self::list_takeovers`], but skips the nodes that have not reached `epoch`.
+    pub(crate) async fn list_takeovers_up_to(&self, epoch: u64) -> Result<Takeovers, ClientError> {
         if !self.get_rules().lets_ledger_committee_resume() {
             return Ok(Takeovers::default());
         }
-        let ask = |node| async move { self.scan_takeovers(&node).await };
+        let ask = |node| async move { self.scan_takeovers(&node).await?.require_epoch(epoch) };
         let poll = Poll::for_read(self, self.get_honest_threshold());
         Ok(self.accept_scan(poll.run(self, ask, TakeoverScan::eq).await?))
     }
@@ -100,7 +119,8 @@ impl Client {
         known.takeovers.clone()
     }
 
-    /// Returns what `node` lists, unverified. It fails if `node` lacks a known takeover.
+    /// Returns what `node` lists, unverified. It fails if `node` lacks a known takeover, or the
+    /// epoch of a verified header.
     pub(crate) async fn scan_takeovers(
         &self,
         node: &NodeClient,
@@ -109,6 +129,7 @@ impl Client {
         if !self.get_rules().lets_ledger_committee_resume() {
             return Ok(known);
         }
+        let min_epoch = self.get_verifier().get_newest_header().map_or(0, |it| it.header.epoch);
         let mut scan = known.clone();
         // Reading the last takeover again shows that the node has left the dropped log.
         if let Some(last) = scan.takeovers.0.pop() {
@@ -126,6 +147,7 @@ impl Client {
                     return Err(NodeError::from_invalid(reason));
                 }
                 scan.next_height = height.next();
+                scan.epoch = certified.header.epoch.saturating_add(1);
                 if certified.is_takeover() {
                     scan.takeovers.0.push(Takeover { height, segment_count });
                 }
@@ -133,7 +155,7 @@ impl Client {
             if changes.is_empty() {
                 let is_current = scan.takeovers.0.starts_with(&known.takeovers.0);
                 let error = || NodeError::from_invalid("the node lacks the last takeover");
-                return is_current.then_some(scan).ok_or_else(error);
+                return is_current.then_some(scan).ok_or_else(error)?.require_epoch(min_epoch);
             }
         }
     }

@@ -62,8 +62,7 @@ impl Gateway {
         if self.store.list_customers(u64::MAX, 1).await?.is_empty() {
             return Ok(false);
         }
-        let takeovers = self.get_client().list_takeovers().await?;
-        let header = self.get_client().find_header(None).await?;
+        let (header, takeovers) = self.get_client().find_header_with_takeovers(None).await?;
         let cursor = header.map_or(0, |header| takeovers.get_cursor(header.segment_count));
         self.store.save_statement(Vec::new(), Vec::new(), Some((Scope::Customers, cursor))).await?;
         Ok(true)

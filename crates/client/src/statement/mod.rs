@@ -7,7 +7,7 @@ mod export;
 
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::join;
 use futures::{Stream, TryStreamExt as _, stream};
 use parking_lot::Mutex;
 use tovana_platform::time::{get_unix_time_ms, sleep};
@@ -30,6 +30,8 @@ use crate::{Client, ClientError, NodeClient, NodeError, Takeovers, VerificationE
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 /// A full page takes a node much longer than a receipt does.
 const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How long the boundary of a past period waits for the nodes beyond the first `f + 1`.
+const BOUNDARY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The default selects all entries of all accounts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,32 +66,42 @@ impl Client {
         &self,
         mut filter: StatementFilter,
     ) -> Result<Statement, ClientError> {
-        let takeovers = self.list_takeovers().await?;
+        let mut start = None;
         if let Some(start_ms) = filter.start_ms {
             // Blocks before a future `start_ms` are yet to come, so its cursor is not final.
             // The newest header also decides, because this device's clock may be slow.
             let is_future = start_ms > get_unix_time_ms()
                 && self.find_header(None).await?.is_none_or(|it| it.timestamp_ms < start_ms);
             filter.start_ms = is_future.then_some(start_ms);
-            filter.cursor = filter.cursor.max(self.find_cursor(&takeovers, Some(start_ms)).await?);
+            start = self.find_header(Some(start_ms)).await?;
         }
-        let log_cursor = convert_cursor(&takeovers, filter.cursor)?;
-        let find_end = async {
-            match filter.start_ms {
-                Some(_) => Ok(filter.cursor),
-                None => self.find_cursor(&takeovers, filter.end_ms).await,
-            }
+        let end = match filter.start_ms {
+            Some(_) => None,
+            None => self.find_header(filter.end_ms).await?,
         };
-        let read_balance = async {
-            let (Some(account), None) = (filter.account, filter.txid) else { return Ok(None) };
-            let (query, vote_count) =
-                (BalanceQuery { cursor: log_cursor }, self.get_honest_threshold());
-            self.read_agreed(&route::GET_PAST_BALANCE, &[&account], &query, vote_count)
-                .await
-                .map(Some)
-        };
-        let (end_cursor, balance) = try_join(find_end, read_balance).await?;
+        let epoch = start.iter().chain(&end).map(|header| header.epoch).max();
+        let takeovers = self.list_takeovers_up_to(epoch.unwrap_or(0)).await?;
+        let get_cursor =
+            |it: Option<Header>| it.map_or(0, |it| takeovers.get_cursor(it.segment_count));
+        filter.cursor = filter.cursor.max(get_cursor(start));
+        let end_cursor = if filter.start_ms.is_some() { filter.cursor } else { get_cursor(end) };
+        let query = BalanceQuery { cursor: convert_cursor(&takeovers, filter.cursor)? };
+        let mut balance = None;
+        if let (Some(account), None) = (filter.account, filter.txid) {
+            let (route, vote_count) = (&route::GET_PAST_BALANCE, self.get_honest_threshold());
+            balance = Some(self.read_agreed(route, &[&account], &query, vote_count).await?);
+        }
         Ok(Statement { client: self.clone(), filter, end_cursor, takeovers, balance })
+    }
+
+    /// Returns [`Self::find_header`]'s header, and every takeover before it.
+    pub async fn find_header_with_takeovers(
+        &self,
+        before_ms: Option<u64>,
+    ) -> Result<(Option<Header>, Takeovers), ClientError> {
+        let header = self.find_header(before_ms).await?;
+        let epoch = header.as_ref().map_or(0, |header| header.epoch);
+        Ok((header, self.list_takeovers_up_to(epoch).await?))
     }
 
     /// Returns the last block before `before_ms`. A faulty node cannot name a later block, because
@@ -115,7 +127,15 @@ impl Client {
             }
             Ok(())
         };
-        self.build_page_poll(self.get_honest_threshold()).run(self, ask, |_, _| true).await?;
+        let poll = self.build_page_poll(self.get_honest_threshold());
+        if before_ms.is_some_and(|before_ms| before_ms <= get_unix_time_ms()) {
+            // A node that missed a block's own certificate names an earlier block. Adjacent periods
+            // need the same boundary, so it must not depend on which nodes answer first.
+            let ask_all = self.ask_all(BOUNDARY_TIMEOUT, ask);
+            join(poll.run(self, ask, |_, _| true), ask_all).await.0?;
+        } else {
+            poll.run(self, ask, |_, _| true).await?;
+        }
         // A receipt that this client has seen is covered, even if the nodes that answered lag.
         if let Some(newest) = self.get_verifier().get_newest_header()
             && before_ms.is_none()

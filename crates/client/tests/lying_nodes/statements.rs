@@ -126,3 +126,36 @@ async fn nonce_without_a_receipt_has_paid_nothing_if_the_statement_has_no_debit_
         );
     }
 }
+
+/// Only the last node has the certificate of block 2. Returns the boundary after that block's time,
+/// when the client reaches the first `reachable_count` nodes.
+async fn find_boundary(reachable_count: usize) -> u64 {
+    let (client, chain) = start_network(&[Behaviour::Honest; 5]).await;
+    let mut network = client.get_network().clone();
+    for (index, node) in network.nodes.iter_mut().enumerate() {
+        let height = if index == 4 { 2 } else { 1 };
+        let header = Header {
+            height: SideHeight(height),
+            segment_count: height,
+            timestamp_ms: height,
+            ..Header::from_genesis(&network.genesis)
+        };
+        let header = chain.lock().sign_header(header);
+        node.api_url = match index < reachable_count {
+            true => start_node(&header, &StatementPage::default(), true).await,
+            false => "http://127.0.0.1:1".to_owned(),
+        };
+    }
+    Client::new(network).unwrap().find_header(Some(3)).await.unwrap().unwrap().segment_count
+}
+
+#[tokio::test]
+async fn boundary_of_a_period_does_not_depend_on_which_nodes_answer_first() {
+    assert_eq!(find_boundary(5).await, 2);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the boundary has moved")]
+async fn boundary_of_a_period_does_not_depend_on_which_nodes_are_reachable() {
+    assert_eq!(find_boundary(4).await, 2, "the boundary has moved");
+}

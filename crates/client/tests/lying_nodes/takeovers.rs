@@ -32,6 +32,8 @@ struct Log {
     operators: Vec<SecretKey>,
     amounts: Vec<u64>,
     changes: Vec<CommitteeChange>,
+    /// How many further scans from height 0 reach a node that lacks `changes`.
+    stale_scan_count: usize,
 }
 
 type SharedLog = State<Arc<Mutex<Log>>>;
@@ -125,7 +127,12 @@ impl Log {
 
 fn build_router() -> Router<Arc<Mutex<Log>>> {
     let list_changes = async |State(log): SharedLog, Query(query): Query<CommitteeQuery>| {
-        let mut changes = log.lock().changes.clone();
+        let log = &mut *log.lock();
+        if query.from_height.0 == 0 && log.stale_scan_count > 0 {
+            log.stale_scan_count -= 1;
+            return Json(Vec::new());
+        }
+        let mut changes = log.changes.clone();
         changes.retain(|change| change.certified_header.header.height >= query.from_height);
         Json(changes)
     };
@@ -158,7 +165,13 @@ impl Fixture {
         let mut network = client.get_network().clone();
         network.genesis.era_2 = Some(EraParameters::new(Digest::ZERO));
         let (genesis, operators) = (network.genesis.clone(), chain.lock().operators.clone());
-        let log = Log { genesis, operators, amounts: vec![1, 2, 3, 4], changes: Vec::new() };
+        let log = Log {
+            genesis,
+            operators,
+            amounts: vec![1, 2, 3, 4],
+            changes: Vec::new(),
+            stale_scan_count: 0,
+        };
         let log = Arc::new(Mutex::new(log));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -293,4 +306,18 @@ async fn open_statement_continues_in_the_new_log_if_it_read_nothing_that_was_dro
     let mut statement = fixture.open_statement(0).await.unwrap();
     fixture.take_over(&[5, 3, 4]);
     read_entries(&mut statement, &[1, 2, 5, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn nodes_that_lack_a_takeover_hide_no_entry_of_a_statement() {
+    let fixture = Fixture::start().await;
+    fixture.take_over(&[5, 3, 4]);
+    let mut statement = fixture.open_statement(0).await.unwrap();
+    let cursor = read_entries(&mut statement, &[1, 2, 5, 3, 4]).await[2];
+    let client = fixture.connect();
+    let change = fixture.log.lock().changes[0].clone();
+    client.get_verifier().apply_change(change).unwrap();
+    fixture.log.lock().stale_scan_count = 2 * client.get_honest_threshold();
+    let filter = StatementFilter { cursor, ..Default::default() };
+    read_entries(&mut client.open_statement(filter).await.unwrap(), &[5, 3, 4]).await;
 }

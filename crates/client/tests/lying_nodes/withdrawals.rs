@@ -281,7 +281,18 @@ async fn unexecuted_exit_above_the_limit_of_era_2_is_refused() {
     let mut fixture = Fixture::start().await;
     fixture.set_parameters(Parameters { max_vault_amount: Amount(99), ..Parameters::default() });
     let report = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
-    assert_eq!(expect_open(report).get_code(), Some(ErrorCode::InvalidAmount));
+    let error = expect_open(report);
+    assert_eq!(error.get_code(), Some(ErrorCode::InvalidAmount));
+    assert!(error.to_string().contains("exceeds the limit of 99"), "{error}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the exit stays open")]
+async fn unexecuted_exit_above_the_limit_of_era_2_ends_without_a_cancellation() {
+    let mut fixture = Fixture::start().await;
+    fixture.set_parameters(Parameters { max_vault_amount: Amount(99), ..Parameters::default() });
+    let report = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
+    assert!(report.record.is_finished(), "the exit stays open");
 }
 
 /// The first exit used nonce 0 with no receipt, so nothing proves that the faulty watcher's answer

@@ -223,7 +223,8 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
                 track.error = match balance {
                     // It was signed in era 1, which had no limit.
                     _ if amount > self.call.get_withdrawal_limit() => {
-                        Some(ClientError::InvalidAmount(amount).into())
+                        let limit = self.call.get_withdrawal_limit();
+                        Some(ClientError::WithdrawalTooLarge { amount, limit }.into())
                     }
                     _ if is_locked_out(read, &locks) => Some(Error::KeyReused { id: id.clone() }),
                     // The watchers' balance may be newer than the key's proof, so one check is too few.
