@@ -34,7 +34,7 @@ pub use context::Context;
 pub use link::ReplicaHandle;
 pub use link::messages::{ReplicaConfig, ReplicaStatus};
 pub use node::Node;
-pub use replica_process::{ReplicaProcess, open_replica};
+pub use replica_process::{ReplicaProcess, STALE_HEADER, open_replica};
 pub use status::NodeStatus;
 pub use tovana_guard::NodeKind;
 pub use tovana_guard::upgrade::UpgradeStatus;

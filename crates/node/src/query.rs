@@ -23,34 +23,7 @@ use crate::{Context, Service};
 /// A Claim on an index with no vault stays open for good.
 const MAX_LISTED_CLAIMS: usize = 32_768;
 
-/// The routes that the guard answers from its settled ledger while no quorum extends the log.
-pub(crate) const LEDGER_PATHS: [&str; 13] = [
-    route::GET_ACCOUNT.path,
-    route::GET_ACCOUNT_PROOF.path,
-    route::LIST_ACCOUNTS.path,
-    route::LIST_WITHDRAWALS.path,
-    route::GET_WITHDRAWAL.path,
-    route::GET_CONNECTOR_USE.path,
-    route::GET_PAYMENT_RECORD.path,
-    route::GET_VAULT.path,
-    route::LIST_PENDING_VAULTS.path,
-    route::LIST_MEMBERS.path,
-    route::LIST_STANDING_WATCHERS.path,
-    route::GET_TOTALS.path,
-    route::LIST_CLAIMS.path,
-];
-
-/// Those whose answers say whether a payment has happened.
-pub(crate) const PAYMENT_PATHS: [&str; 7] = [
-    route::GET_ACCOUNT.path,
-    route::LIST_ACCOUNTS.path,
-    route::LIST_WITHDRAWALS.path,
-    route::GET_WITHDRAWAL.path,
-    route::GET_CONNECTOR_USE.path,
-    route::GET_PAYMENT_RECORD.path,
-    route::GET_VAULT.path,
-];
-
+/// The guard answers these from its settled ledger while no quorum extends the log.
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let settlement = context.settlement.clone();
     let source = LedgerSource::new(move || {

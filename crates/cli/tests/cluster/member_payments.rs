@@ -165,6 +165,9 @@ async fn repeat_payments_after_disk_loss(devnet: &Devnet, owner: &Keys) -> Resul
     {
         let message = run_payment(devnet, &command).await.unwrap_err().to_string();
         let (_, id) = message.split_once("pass --after ").expect(&message);
+        let report = run_payment(devnet, &format!("lookup {id:.64}")).await?;
+        assert_eq!((&report["state"], &report["amount"]), (&"paid".into(), &AMOUNT.0.into()));
+        assert!(expect_refusal(devnet, &format!("cancel {id:.64}")).await.contains("was paid"));
         let sent = run_payment(devnet, &format!("{command} --after {id:.64}")).await?;
         assert_eq!(sent["is_repeat"], false);
     }

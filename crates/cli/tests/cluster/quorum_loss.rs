@@ -37,7 +37,7 @@ pub async fn mine_until(
     }
 }
 
-async fn execute_transfer(devnet: &Devnet, client: &Client, nonce: u64) -> Result<Receipt> {
+pub async fn execute_transfer(devnet: &Devnet, client: &Client, nonce: u64) -> Result<Receipt> {
     let [key, recipient] = [0, 1].map(|it| devnet.config.get_accounts().derive_account_key(it));
     let action = Action::Transfer { recipient: recipient.get_address(), amount: Amount(1) };
     let transfer = SignedAction::sign(client.get_network_id(), &key, nonce, action).into();
@@ -45,7 +45,7 @@ async fn execute_transfer(devnet: &Devnet, client: &Client, nonce: u64) -> Resul
         .await
 }
 
-async fn start_seven_operators(fixture: &mut Fixture) -> Result<Devnet> {
+pub async fn start_seven_operators(fixture: &mut Fixture) -> Result<Devnet> {
     let (options, era_2) = (&mut fixture.options, build_era_parameters(Era::NEWEST).unwrap());
     (options.operator_count, options.era_2) = (7, Some(era_2));
     let parameters = &mut options.parameters;

@@ -18,7 +18,7 @@ const UPGRADE_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 impl Devnet {
     pub fn connect_admin(&self, node: NodeId) -> NodeAdminClient {
         let token_file = self.config.get_data_directory(node).join("admin.token");
-        NodeAdminClient::new(self.get_listen_addresses(node).admin, Some(token_file))
+        NodeAdminClient::new(self.get_listen_addresses(node).admin, Some(token_file)).accept_stale()
     }
 
     /// Returns the genesis with the upgrades that the first running member knows of.

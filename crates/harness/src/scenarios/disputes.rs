@@ -6,7 +6,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::OutPoint;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_base::{Schedule, Trigger};
-use tovana_client::api::route;
+use tovana_client::api::{MemberStatus, route};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Amount, MAX_STAGE_COUNT, Operation, SecretKey, SignedAction, Vault};
 
@@ -16,7 +16,7 @@ use crate::devnet::NodeId;
 use crate::history::{DepositRecord, Outcome, Record, TransferRecord, get_unix_time_us};
 use crate::load::Users;
 use crate::misbehaviour::FileFalseClaims;
-use crate::wait::wait_until;
+use crate::wait::{wait_for, wait_until};
 
 /// While nothing has a deadline nearer than `challenge_window`.
 pub const WAITING_INTERVAL_MS: u64 = 30;
@@ -172,9 +172,16 @@ pub async fn get_stake(run: &Run, node: NodeId) -> anyhow::Result<Amount> {
     read_stake(run, WATCHER, node).await
 }
 
+/// Retries, because a node answers `unavailable` while its head is old.
+pub async fn list_members(run: &Run, source: NodeId) -> anyhow::Result<Vec<MemberStatus>> {
+    let node = run.devnet.connect_node(source)?;
+    let fetch = async || Ok(Some(node.call(&route::LIST_MEMBERS, &[], &()).await?));
+    wait_for(&format!("{source} lists the members"), CALL_TIMEOUT, fetch).await
+}
+
 /// Reads a member's stake from `source`.
 pub async fn read_stake(run: &Run, source: NodeId, node: NodeId) -> anyhow::Result<Amount> {
-    let members = run.devnet.connect_node(source)?.call(&route::LIST_MEMBERS, &[], &()).await?;
+    let members = list_members(run, source).await?;
     let address = run.devnet.get_address(node);
     Ok(members
         .iter()

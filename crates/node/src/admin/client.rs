@@ -7,7 +7,7 @@ use anyhow::{Context as _, bail, ensure};
 use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tovana_api::Network;
+use tovana_api::{ACCEPT_STALE_HEADER, Network};
 use tovana_guard::upgrade::UpgradeStatus;
 use tovana_protocol::{EraParameters, Member};
 use tovana_transport::Identity;
@@ -22,17 +22,25 @@ use crate::treasury::messages::{
 use crate::treasury::{KnownPayments, PaymentCommand, PaymentReport, Treasury};
 
 /// Calls have no timeout, because creating a claim tree root takes 6 base blocks.
+#[derive(Clone)]
 pub struct NodeAdminClient {
     admin_address: SocketAddr,
     token_file: Option<PathBuf>,
     http: reqwest::Client,
+    accepts_stale: bool,
 }
 
 impl NodeAdminClient {
     /// Without a `token_file`, a node on loopback is asked where its own is.
     pub fn new(admin_address: SocketAddr, token_file: Option<PathBuf>) -> Self {
         let http = Identity::Host.build_client().build().expect("the options are constant");
-        Self { admin_address, token_file, http }
+        Self { admin_address, token_file, http, accepts_stale: false }
+    }
+
+    /// Returns a client that also reads from a node that is catching up, or reaches no quorum.
+    #[must_use]
+    pub fn accept_stale(&self) -> Self {
+        Self { accepts_stale: true, ..self.clone() }
     }
 
     pub async fn get_node_status(&self) -> anyhow::Result<NodeStatus> {
@@ -151,8 +159,11 @@ impl NodeAdminClient {
 
     async fn send_request<T: DeserializeOwned>(
         &self,
-        request: RequestBuilder,
+        mut request: RequestBuilder,
     ) -> anyhow::Result<T> {
+        if self.accepts_stale {
+            request = request.header(ACCEPT_STALE_HEADER, "true");
+        }
         let describe = || format!("cannot reach the admin port at {}", self.admin_address);
         let response = request.send().await.with_context(describe)?;
         let status = response.status();

@@ -1,6 +1,7 @@
 //! Routes for whoever runs the node: probes on the public port, the rest on the admin port.
 
 mod client;
+mod freshness;
 mod metrics;
 mod token;
 mod upgrade;
@@ -27,13 +28,18 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
 pub(crate) fn build_admin_router(context: &Context) -> Router {
     let token = token::create_token(&context.data_directory);
     let token_directory = std::path::absolute(&context.data_directory).unwrap_or_default();
+    let ledger_routes = crate::membership::build_admin_routes()
+        .merge(crate::treasury::build_admin_routes())
+        .route_layer(middleware::from_fn_with_state(
+            context.clone(),
+            freshness::require_current_head,
+        ));
     Router::new()
         .route(token::TOKEN_DIRECTORY_PATH, get(async || Json(token_directory)))
         .route("/health", get(get_liveness))
         .route("/ready", get(get_readiness))
         .route("/metrics", get(metrics::get_metrics))
-        .merge(crate::membership::build_admin_routes())
-        .merge(crate::treasury::build_admin_routes())
+        .merge(ledger_routes)
         .merge(upgrade::build_routes())
         .route(STATUS_PATH, get(get_status))
         .layer(middleware::from_fn_with_state(token, token::require_token))

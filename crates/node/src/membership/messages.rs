@@ -61,6 +61,9 @@ pub struct MembershipStatus {
     /// For a node that has no operator's seat yet: how many operators must leave before it gets one.
     #[serde(default)]
     pub missing_seat_count: usize,
+    /// The other operators that have a seat, and have given no notice.
+    #[serde(default)]
+    pub other_staying_operators: Vec<Address>,
 }
 
 impl MembershipStatus {
@@ -90,6 +93,11 @@ impl MembershipStatus {
             lock_reason: release.and_then(Result::err).map(|error| error.to_string()),
             stake_parts: Vec::new(),
             missing_seat_count: count_missing_seats(ledger, address),
+            other_staying_operators: (ledger.list_members())
+                .filter(|it| (it.member.role, it.status) == (Role::Operator, MemberStatus::Seated))
+                .map(|record| record.member.address)
+                .filter(|other| *other != address)
+                .collect(),
         };
         Self { stake_parts: list_stake_parts(ledger, &status), ..status }
     }

@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use axum::extract::rejection::RawPathParamsRejection;
-use axum::extract::{MatchedPath, RawPathParams, Request, State};
-use axum::middleware::{Next, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
-use tovana_api::{ACCEPT_STALE_HEADER, ApiError, ErrorCode, MAX_REQUEST_BYTES, route};
+use axum::extract::Request;
+use tovana_api::{ApiError, ErrorCode, MAX_REQUEST_BYTES, route};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, get_progress};
 use tovana_protocol::Address;
@@ -16,52 +13,24 @@ use tovana_replica::LedgerSource;
 
 use super::ReplicaContext;
 use crate::link::messages::{FindUnsettledAccount, SettledPrecedence};
-use crate::{NodeKind, query};
+use crate::query;
 
 /// A replica that starts gets a block within this time, unless it reaches no quorum.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn build_routes(context: &ReplicaContext) -> Router {
     let source = LedgerSource::from_replica(context.replica.clone());
-    tovana_replica::build_router(context.replica.clone())
-        .merge(query::build_routes(source))
-        .route_layer(from_fn_with_state(context.clone(), forward_without_quorum))
+    tovana_replica::build_router(context.replica.clone()).merge(query::build_routes(source))
 }
 
 /// With no quorum, a user learns the nonce for a forced exit from the guard's settled ledger.
-async fn forward_without_quorum(
-    State(context): State<ReplicaContext>,
-    path: MatchedPath,
-    parameters: Result<RawPathParams, RawPathParamsRejection>,
-    mut request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let is_payment_query = query::PAYMENT_PATHS.contains(&path.as_str());
-    if is_payment_query
-        && !request.headers().contains_key(ACCEPT_STALE_HEADER)
-        && lacks_certified_segments(&context)
-    {
-        context.replica.wait_for_recent_view().await?;
-    }
-    if query::LEDGER_PATHS.contains(&path.as_str())
-        && (has_no_quorum(&context) || is_head_provisional(&context)?)
-        && !(is_payment_query && context.replica.has_dropped_operations())
-    {
-        if is_payment_query && let Ok(parameters) = parameters {
-            request = check_accounts_settled(&context, path.as_str(), &parameters, request).await?;
-        }
-        return Ok(context.guard.forward_request(request).await.into_response());
-    }
-    // A watcher answers from an old head too, because exits need that while no quorum is up.
-    if is_payment_query && (context.kind == NodeKind::Operator || is_guard_behind(&context)) {
-        context.replica.wait_for_recent_view().await?;
-    }
-    Ok(next.run(request).await)
+pub(super) fn has_settled_precedence(context: &ReplicaContext) -> Result<bool, ApiError> {
+    Ok(has_no_quorum(context) || is_head_provisional(context)?)
 }
 
 /// Whether a certificate or a checkpoint proves a longer log than the head and the settled ledger
 /// have. Forced progress ignores that log.
-fn lacks_certified_segments(context: &ReplicaContext) -> bool {
+pub(super) fn lacks_certified_segments(context: &ReplicaContext) -> bool {
     let (replica, status) = (&context.replica, context.guard_status.borrow());
     let head_count = replica.get_view().header.segment_count;
     let own_count = head_count.max(status.settled_position.log.get_leaf_count());
@@ -98,7 +67,7 @@ fn is_head_provisional(context: &ReplicaContext) -> Result<bool, ApiError> {
     Ok(is_provisional)
 }
 
-fn is_guard_behind(context: &ReplicaContext) -> bool {
+pub(super) fn is_guard_behind(context: &ReplicaContext) -> bool {
     context.guard_status.borrow().stored_segment_count.is_none()
 }
 
@@ -114,10 +83,9 @@ fn lacks_pending_checkpoint(context: &ReplicaContext) -> bool {
 /// Fails if an account in the path or the body may have a logged action that is going to settle. An
 /// exit of its settled balance would take the funds of that action's receipt. A query for a
 /// balance also fails if a logged credit is going to settle.
-async fn check_accounts_settled(
+pub(super) async fn check_accounts_settled(
     context: &ReplicaContext,
     path: &str,
-    parameters: &RawPathParams,
     request: Request,
 ) -> Result<Request, ApiError> {
     if lacks_pending_checkpoint(context) {
@@ -129,7 +97,7 @@ async fn check_accounts_settled(
         .map_err(|error| ApiError::new(ErrorCode::RequestTooLarge, error))?;
     // The guard refuses what does not parse.
     let mut addresses: Vec<Address> = serde_json::from_slice(&body).unwrap_or_default();
-    addresses.extend(parameters.iter().filter_map(|(_, value)| value.parse::<Address>().ok()));
+    addresses.extend(parts.uri.path().split('/').filter_map(|it| it.parse::<Address>().ok()));
     let view = context.replica.get_view();
     let accounts = addresses.into_iter().map(|it| (it, view.state.get_account(&it))).collect();
     drop(view);

@@ -3,6 +3,7 @@
 //! Whatever a quorum or the public does to this process, the guard that started it keeps running.
 
 mod context;
+mod freshness;
 mod launch;
 mod ledger_routes;
 mod routes;
@@ -12,6 +13,8 @@ mod stake_release;
 use anyhow::anyhow;
 use axum::Router;
 use axum::extract::Request;
+use axum::handler::Handler as _;
+use axum::middleware::from_fn_with_state;
 use tokio::task::JoinSet;
 use tovana_api::server::finish_router;
 use tovana_protocol::{Digest, SecretKey};
@@ -21,6 +24,7 @@ use tovana_transport::{PublicCertificate, build_server_config, serve_link, serve
 
 pub use self::context::open_replica;
 pub(crate) use self::context::{ReplicaContext, get_follower_directory, get_replica_directory};
+pub use self::freshness::STALE_HEADER;
 pub use self::launch::ReplicaProcess;
 pub(crate) use self::services::list_service_names;
 use crate::link::messages::ReportFailure;
@@ -60,8 +64,9 @@ impl ReplicaProcess {
             router = router.merge(service.start(&context, &context.metrics, &mut tasks));
         }
         let forward = async move |request: Request| guard.forward_request(request).await;
-        let router =
-            recognize_peers(&context, finish_router(wrap_routes(router)).fallback(forward));
+        let freshness = from_fn_with_state(context.clone(), freshness::enforce_freshness);
+        let router = finish_router(wrap_routes(router.layer(freshness.clone())));
+        let router = recognize_peers(&context, router.fallback(forward.layer(freshness)));
         // It outlives this function, because the guard would take its end for this process's.
         tokio::spawn(serve_link(inbound, routes::build_routes(&context)));
         tracing::info!(pid = std::process::id(), "replica started");

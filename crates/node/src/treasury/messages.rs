@@ -60,7 +60,7 @@ pub struct PaymentReport {
     pub receipt: Option<Box<Receipt>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub txid: Option<Txid>,
-    /// Whether the payment, if it was made, is that of an earlier command.
+    /// Whether an earlier command has made the payment.
     pub is_repeat: bool,
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod capital;
 mod coin_history;
 mod import;
+mod lost_payments;
 pub(crate) mod messages;
 pub(crate) mod positions;
 mod reserve;

@@ -21,7 +21,7 @@ use tovana_wallet::{
 use super::spare_coins::SpareCoins;
 use super::{
     KnownPayments, PaymentCommand, PaymentOrder, PaymentReport, PaymentRequest, PaymentState,
-    UnreportedPayment, import,
+    UnreportedPayment, import, lost_payments,
 };
 use crate::Context;
 use crate::link::messages::GetNonce;
@@ -107,6 +107,15 @@ pub(super) async fn run_command(
     // A caller that disconnects must not leave coins reserved for a transaction that is never sent.
     tokio::spawn(async move {
         let engine = open_engine(&context).await?;
+        if let PaymentCommand::Lookup { id }
+        | PaymentCommand::Resume { id }
+        | PaymentCommand::Cancel { id } = &command
+            && engine.get_store().load_record(id).await?.is_none()
+            && let client = Client::new(describe_network(&context).await?)?
+            && let Some(report) = lost_payments::find_payment(&context, &client, id).await?
+        {
+            return Ok(report);
+        }
         match command {
             PaymentCommand::Send(order) => send_payment(&context, &engine, order).await,
             PaymentCommand::Lookup { id } => Ok(describe_report(engine.lookup(&id).await?)),
@@ -200,7 +209,7 @@ fn describe_report(report: Report) -> PaymentReport {
         payee: terms.map(|terms| terms.payee.to_string()),
         amount: terms.map_or(Amount::ZERO, |terms| terms.amount),
         txid: report.record.get_txid(),
-        is_repeat: report.is_repeat(),
+        is_repeat: state == PaymentState::Paid && report.is_repeat(),
         receipt: report.receipt.map(Box::new),
         id: report.record.id,
     }

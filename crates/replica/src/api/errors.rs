@@ -11,7 +11,7 @@ use tovana_api::{ApiError, ErrorCode};
 use tovana_ledger::LedgerError;
 use tovana_state::ColdError;
 
-use crate::{Replica, StoreError, SubmitError, View};
+use crate::{Replica, StoreError, SubmitError, View, get_unix_time_ms};
 
 impl From<SubmitError> for ApiError {
     fn from(error: SubmitError) -> Self {
@@ -94,13 +94,23 @@ impl Replica {
         self.chain.wait_for_recent_view().await.ok_or_else(|| SubmitError::NotSynced.into())
     }
 
+    pub fn has_recent_view(&self) -> bool {
+        self.chain.is_recent(&self.get_view())
+    }
+
+    /// Waits for a block whose time is after this call.
+    pub async fn wait_for_next_view(&self) {
+        let start_ms = get_unix_time_ms();
+        self.wait_for_view(|view| view.header.timestamp_ms > start_ms).await;
+    }
+
     /// Returns what `find` finds at any time, and `not_found` only if it ran on a recent view.
     pub(super) async fn find_in_log<T, F: Future<Output = Result<Option<T>, StoreError>>>(
         &self,
         find: impl Fn() -> F,
         message: String,
     ) -> Result<T, ApiError> {
-        let is_recent = self.chain.is_recent(&self.get_view());
+        let is_recent = self.has_recent_view();
         let mut found = find().await?;
         if found.is_none() && (!is_recent || self.chain.carryover.is_pending()) {
             self.wait_for_recent_view().await?;

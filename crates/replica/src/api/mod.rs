@@ -18,12 +18,12 @@ use axum::routing::{get, post};
 use tovana_api::batch::MAX_BATCH_BYTES;
 use tovana_api::server::{ApiResult, Json, Query};
 use tovana_api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
-use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES};
+use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES, SideHeight};
 
 pub use self::errors::catch_cold_errors;
 pub use self::ledger_source::{LedgerSource, build_ledger_router};
-use crate::Replica;
 use crate::sync::build_sync_router;
+use crate::{Replica, StoreError};
 
 /// Returns the routes for clients, and those for other replicas.
 pub fn build_router(replica: Replica) -> Router {
@@ -85,17 +85,28 @@ async fn list_committee_changes(
     State(replica): State<Replica>,
     Query(query): Query<CommitteeQuery>,
 ) -> ApiResult<Vec<CommitteeChange>> {
-    replica.chain.check_headers()?;
-    let segment_count = replica.chain.count_irrevocable_segments(&replica.get_view())?;
-    Ok(Json(replica.chain.read_committee_changes(|changes| {
-        let start = changes
-            .partition_point(|change| change.certified_header.header.height < query.from_height);
-        (changes[start..].iter())
-            .take_while(|it| it.certified_header.header.segment_count <= segment_count)
-            .take(MAX_COMMITTEE_CHANGES)
-            .cloned()
-            .collect()
-    })))
+    Ok(Json(replica.list_committee_changes(query.from_height, MAX_COMMITTEE_CHANGES)?))
+}
+
+impl Replica {
+    /// Lists the changes that no takeover can drop, oldest first.
+    pub fn list_committee_changes(
+        &self,
+        from_height: SideHeight,
+        max_count: usize,
+    ) -> Result<Vec<CommitteeChange>, StoreError> {
+        self.chain.check_headers()?;
+        let segment_count = self.chain.count_irrevocable_segments(&self.get_view())?;
+        Ok(self.chain.read_committee_changes(|changes| {
+            let start =
+                changes.partition_point(|it| it.certified_header.header.height < from_height);
+            (changes[start..].iter())
+                .take_while(|it| it.certified_header.header.segment_count <= segment_count)
+                .take(max_count)
+                .cloned()
+                .collect()
+        }))
+    }
 }
 
 async fn list_equivocations(State(replica): State<Replica>) -> Json<Vec<Equivocation>> {

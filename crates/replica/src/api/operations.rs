@@ -157,6 +157,7 @@ pub async fn get_state_proof(
     State(replica): State<Replica>,
     Path(id): Path<OperationId>,
 ) -> ApiResult<StateProof> {
+    let rollback_count = replica.chain.metrics.rollbacks.get();
     let position = find_operation(&replica, id).await?;
     // The position would be that of another operation after a takeover.
     replica.chain.check_view_irrevocable(&replica.get_view())?;
@@ -168,6 +169,7 @@ pub async fn get_state_proof(
     });
     let record = timeout(RECEIPT_TIMEOUT, covered).await.ok().and_then(|view| view.get_record());
     let message = format!("no certified state root covers operation {id} yet");
+    let record = record.filter(|_| replica.chain.metrics.rollbacks.get() == rollback_count);
     let record = record.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, message))?;
     let segment_count = record.parent_state.segment_count;
     replica.collect_custody(&record.certified.header, position.get_segment_index(), None).await?;

@@ -1,5 +1,6 @@
 //! `tovana member`: the seat and the money of a running node.
 
+mod leave;
 mod repeats;
 mod report;
 mod send;
@@ -59,6 +60,9 @@ enum Command {
         /// Do not ask for confirmation at a terminal.
         #[arg(long, short)]
         yes: bool,
+        /// Give notice even if too few of the remaining operators are running for a quorum.
+        #[arg(long)]
+        force: bool,
     },
     /// Show where the node's capital is, when it returns, and its income and costs.
     Report(report::Arguments),
@@ -132,7 +136,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Announce(endpoint) => {
             Some(MembershipChange::Announce { endpoint: endpoint.into() })
         }
-        Command::Leave { yes } => {
+        Command::Leave { yes, force } => {
+            // A watcher can give notice without a quorum.
+            let client = client.accept_stale();
+            if !force {
+                leave::check_remaining_quorum(&client).await?;
+            }
             if !yes {
                 let address = client.get_membership().await?.address;
                 confirm_on_terminal(&format!(

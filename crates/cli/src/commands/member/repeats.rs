@@ -24,6 +24,8 @@ pub async fn check_lost_payments(
     request: PaymentRequest,
     previous_id: Option<&str>,
 ) -> anyhow::Result<()> {
+    // The search trusts only the ledgers, and a base payment needs no quorum.
+    let admin = &admin.accept_stale();
     let client = Client::new(admin.get_network().await?)?;
     let id = find_lost_payment(admin, &client, request, previous_id).await;
     if let Some(id) = id.context("nothing was sent: cannot read the node's earlier payments")? {
@@ -102,7 +104,8 @@ async fn find_transfer(
     amount: Amount,
 ) -> anyhow::Result<Option<String>> {
     let start = UNIX_EPOCH.elapsed()?.saturating_sub(Duration::from_hours(24) * SEARCH_DAYS);
-    let mut end = client.get_unproved_account(sender).await?.nonce;
+    // Without a proof, the nonce could be that of the restored node's own old head.
+    let mut end = client.get_account(sender).await?.nonce;
     while end > 0 {
         end -= 1;
         for sent in client.list_sent_actions(sender, end).await? {

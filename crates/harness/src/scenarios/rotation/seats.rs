@@ -116,5 +116,5 @@ async fn apply_change(run: &Run, node: NodeId, change: MembershipChange) -> anyh
 }
 
 pub(super) fn connect_admin(run: &Run, node: NodeId) -> NodeAdminClient {
-    NodeAdminClient::new(run.devnet.get_listen_addresses(node).admin, None)
+    NodeAdminClient::new(run.devnet.get_listen_addresses(node).admin, None).accept_stale()
 }

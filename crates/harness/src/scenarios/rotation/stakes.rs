@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 
 use anyhow::{Context as _, ensure};
-use tovana_client::api::route;
 use tovana_ledger::MemberStatus;
 use tovana_protocol::Amount;
 
@@ -11,6 +10,7 @@ use super::seats::{CHANGE_TIMEOUT, connect_admin};
 use super::{CHEATER, LEAVER, count_open_claims};
 use crate::devnet::NodeId;
 use crate::scenarios::Run;
+use crate::scenarios::disputes::list_members;
 use crate::wait::wait_for;
 
 /// Fails if a stake shrinks while the chain shows an open claim of its owner, unless that is the
@@ -23,9 +23,8 @@ pub(super) async fn watch_stakes(run: &Run) -> anyhow::Result<Infallible> {
     let operators = run.devnet.list_operators().into_iter();
     let mut locked: Vec<_> = operators.map(|node| (node, run.devnet.get_address(node))).collect();
     // The watcher is paused at times, so this asks the leaver's own node, which is honest.
-    let source = run.devnet.connect_node(LEAVER)?;
     loop {
-        let mut members = source.call(&route::LIST_MEMBERS, &[], &()).await?;
+        let mut members = list_members(run, LEAVER).await?;
         members.retain(|status| status.stake < minimum);
         let released: Vec<_> = locked
             .extract_if(.., |(_, address)| {

@@ -81,7 +81,7 @@ async fn find_boundary(client: &Client, time_ms: Option<u64>) -> anyhow::Result<
     if time_ms.is_none() {
         return Ok(None);
     }
-    let (header, takeovers) = (client.find_header(time_ms).await?, client.list_takeovers().await?);
+    let (header, takeovers) = client.find_header_with_takeovers(time_ms).await?;
     Ok(Some(header.map_or_else(Boundary::default, |header| Boundary {
         cursor: takeovers.get_cursor(header.segment_count),
         base_height: header.base_height.next(),
