@@ -94,6 +94,10 @@ impl Bid {
             true => rate.saturating_add(scale_rate(rate.max(proven_rate)).max(1)),
             false => rate.max(scale_rate(proven_rate)),
         };
+        // `game_timeout` has no block to spare for each move, so a steady market is met at once.
+        let recent_rate = market.get_recent_rate();
+        let max_rate =
+            max_rate.max(step_up(recent_rate)).max(scale_rate(recent_rate.saturating_mul(2)));
         let min_rate = match has_missed && market.has_outbid(rate) {
             true => rate.saturating_mul(4).min(free_rate).min(ceiling),
             false => 0,
@@ -164,6 +168,7 @@ mod tests {
             class,
             bidding: Bidding::ByClass,
             deadline: None,
+            timeout_blocks: 0,
             weight: 1,
             value: 1,
             min_rate: 0,

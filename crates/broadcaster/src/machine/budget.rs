@@ -80,7 +80,7 @@ pub(super) struct Budget {
     /// The enforced part of each, in the same way.
     reserves: Reserves,
     /// What the node has paid for Rejects and defences since its start.
-    pub provoked_fees: u64,
+    provoked_fees: u64,
     pending_reserves: ByClass<u64>,
     /// Not paid out, because it pays for the transactions that bring the capital back.
     repayment_reserve: u64,

@@ -24,10 +24,9 @@ const MIN_SLOTS_PER_BLOCK: u64 = 30;
 /// the coins that any Reject may spend. An attacker must buy all earlier blocks to see a higher bid.
 const FULL_BID_BLOCKS: u64 = 1_080;
 const EARLY_DIVISOR: u64 = 64;
-/// Each claimant can claim every vault again. Once such rounds have taken half of the coins, the bids
-/// before `FULL_BID_BLOCKS` come from this fraction of the rest. A lower one would make it cheap to
-/// keep those Rejects out until they bid in full.
-const DRAINED_DIVISOR: u64 = 8;
+/// The rate that a vault justifies is reached after this many blocks, or half of the Reject's time.
+/// Each claimant can claim each vault again, so it must cost many blocks to see the full rate.
+const RAMP_BLOCKS: u32 = 512;
 /// The bounds of the rate that a vault's value justifies, as divisors of that value. The lower rate
 /// follows an ordinary market. The higher one keeps small vaults from spending the coins of large ones.
 const VALUE_RATE_DIVISORS: (u64, u64) = (4_096, 64);
@@ -147,7 +146,7 @@ impl Ceilings {
                 let is_early = !self.is_due_within(terms, FULL_BID_BLOCKS);
                 let divisor = if is_early { EARLY_DIVISOR } else { 1 };
                 (divide_allowance((Tier::Provoked, self.total_weights[class])) / divisor)
-                    .max(self.compute_vault_rate(terms, is_early))
+                    .max(self.compute_vault_rate(terms))
             }
             Class::Exit | Class::Routine => take_remainder(Tier::Ordinary)
                 .max(take_remainder(Tier::ReservedPost).min(terms.reserved_fee)),
@@ -155,24 +154,25 @@ impl Ceilings {
     }
 
     /// Returns the rate at which buying every block until the Reject's deadline costs what all
-    /// claimed vaults hold, as far as the coins allow.
+    /// claimed vaults hold, as far as the coins allow. It is 0 until the Claim's timeout has started.
     ///
     /// That rate falls in proportion to the Rejects that remain, so the first ones can bid twice the
     /// mean. It spends the coins faster only against an attacker that would otherwise profit.
-    fn compute_vault_rate(&self, terms: &Terms, is_early: bool) -> u64 {
+    fn compute_vault_rate(&self, terms: &Terms) -> u64 {
+        let Some(deadline) = terms.deadline.filter(|_| terms.timeout_blocks > 0) else { return 0 };
+        let block_count = deadline.count_blocks_since(self.tip);
         let total = self.total_weights[Class::Reject].by_value;
-        let block_count = terms.deadline.map_or(u32::MAX, |it| it.count_blocks_since(self.tip));
         let slot_count = BLOCK_SLOT_COUNT as u128 * u128::from(block_count.max(1));
         let deterrent_rate = (total / u128::from(terms.weight.max(1)) / slot_count).clamp(
             (terms.value / VALUE_RATE_DIVISORS.0).into(),
             (terms.value / VALUE_RATE_DIVISORS.1).into(),
         );
-        let mut coins = self.budget.get_class_coins(Class::Reject, Tier::VaultReject(terms.value));
-        if is_early {
-            coins = coins.saturating_sub(self.budget.provoked_fees).max(coins / DRAINED_DIVISOR);
-        }
+        let coins = self.budget.get_class_coins(Class::Reject, Tier::VaultReject(terms.value));
         let affordable_rate = (2 * u128::from(coins)).saturating_mul(terms.get_weights().by_value)
             / (total + self.ready_reject_weights.by_value).max(1);
-        deterrent_rate.min(affordable_rate) as u64
+        let ramp_blocks = (terms.timeout_blocks / 2).clamp(1, RAMP_BLOCKS);
+        let age_blocks = (terms.timeout_blocks.saturating_sub(block_count) + 1).min(ramp_blocks);
+        (deterrent_rate.min(affordable_rate) * u128::from(age_blocks) / u128::from(ramp_blocks))
+            as u64
     }
 }

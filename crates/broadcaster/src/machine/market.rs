@@ -13,6 +13,7 @@ pub(super) const MEDIAN_SLOT_COUNT: usize = BLOCK_SLOT_COUNT / 2;
 /// A block with a transaction at this index has no room for the largest package.
 const CLEARING_INDEX: usize = BLOCK_SLOT_COUNT - (MAX_PARENTS_PER_CHILD + 1);
 const MAX_SAMPLE_COUNT: usize = 64;
+const RECENT_SAMPLE_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Market {
@@ -42,6 +43,12 @@ impl Market {
     /// Returns the lowest recent median, which only a lasting rise changes.
     pub fn get_sustained_rate(&self) -> u64 {
         self.median_rates.iter().copied().min().unwrap_or(0)
+    }
+
+    /// Returns the lowest median of the last few blocks. Raising it costs more than the moves of one
+    /// round pay, because a game has a move in at most one block of six.
+    pub fn get_recent_rate(&self) -> u64 {
+        self.median_rates.iter().rev().take(RECENT_SAMPLE_COUNT).copied().min().unwrap_or(0)
     }
 
     /// Whether the last block had no room for a package at `rate`.

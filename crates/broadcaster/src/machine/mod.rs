@@ -189,7 +189,7 @@ impl FeeMachine {
             Event::Submit(broadcasts) => {
                 for broadcast in broadcasts {
                     self.release_inputs(&broadcast.transaction);
-                    self.queue.insert_broadcast(broadcast);
+                    self.queue.insert_broadcast(broadcast, self.tip);
                 }
             }
             Event::Post(id, post) => self.queue.insert_post(JobId::Post(id), post),

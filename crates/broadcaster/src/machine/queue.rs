@@ -26,6 +26,8 @@ pub(super) struct Terms {
     pub class: Class,
     pub bidding: Bidding,
     pub deadline: Option<BaseHeight>,
+    /// The blocks that a broadcast had left when it first had a finite deadline, or 0 until then.
+    pub timeout_blocks: u32,
     pub weight: u8,
     pub value: u64,
     pub min_rate: u64,
@@ -167,12 +169,17 @@ impl Queue {
     }
 
     /// A repeated submission can only raise the priority and the fee cap.
-    pub fn insert_broadcast(&mut self, broadcast: Broadcast) {
+    pub fn insert_broadcast(&mut self, broadcast: Broadcast, tip: BaseHeight) {
         let txid = broadcast.transaction.compute_txid();
         let Broadcast { class, deadline, fee_cap, weight, value, is_defence, .. } = broadcast;
         // At worst it has a fee child to itself, and so pays for two slots.
         let max_rate = fee_cap.map_or(u64::MAX, |cap| round_down(cap.to_sat() / 2));
+        let timeout_blocks = (deadline.filter(|deadline| deadline.0 < u32::MAX))
+            .map_or(0, |deadline| deadline.count_blocks_since(tip).max(1));
         if let Some(mut job) = self.detach_job(JobId::Broadcast(txid)) {
+            if job.terms.timeout_blocks == 0 {
+                job.terms.timeout_blocks = timeout_blocks;
+            }
             job.terms.class = job.terms.class.min(class);
             job.terms.deadline = job.terms.deadline.into_iter().chain(deadline).min();
             job.terms.weight = job.terms.weight.max(weight);
@@ -187,6 +194,7 @@ impl Queue {
             class,
             bidding: Bidding::ByClass,
             deadline,
+            timeout_blocks,
             weight,
             value,
             min_rate: 0,
@@ -204,6 +212,7 @@ impl Queue {
             class,
             bidding,
             deadline,
+            timeout_blocks: 0,
             // It precedes the posts that have the same deadline and no reserve.
             weight: 1 + u8::from(reserved_fee > Amount::ZERO),
             value: 1,

@@ -165,13 +165,15 @@ impl Scanner<'_> {
             Subject::Post(_) => Readiness::Waiting(self.tip),
         };
         if readiness == Readiness::Ready {
-            let Terms { class, deadline, weight, value, .. } = *descendant;
+            let Terms { class, deadline, timeout_blocks, weight, value, .. } = *descendant;
             match job.subject {
                 Subject::Broadcast(_) => self.job_counts[class].0 += 1,
                 Subject::Post(_) => self.job_counts[class].1 += 1,
             }
-            self.ready
-                .push(Ready { id, terms: Terms { class, deadline, weight, value, ..job.terms } });
+            self.ready.push(Ready {
+                id,
+                terms: Terms { class, deadline, timeout_blocks, weight, value, ..job.terms },
+            });
         }
         self.visited.insert(id, readiness);
         readiness

@@ -45,7 +45,10 @@ async fn watcher_with_too_few_coins_for_the_vaults_names_the_amount_and_stays_re
     let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(81 * vault));
     admin.request_coins(vec![coin.to_bitcoin()]).await?;
     admin.set_block_interval(Some(Duration::from_millis(500))).await?;
-    Wallet::new(network.client.clone(), keys).deposit(Amount(80 * vault), |_| {}).await?;
+    let wallet = Wallet::new(network.client.clone(), keys);
+    for _ in 0..2 {
+        wallet.deposit(Amount(40 * vault), |_| {}).await?;
+    }
     admin.set_block_interval(None).await?;
     let is_failing =
         |status: &NodeStatus| status.failing_duties.contains_key(&Duty::DisputeCapital);

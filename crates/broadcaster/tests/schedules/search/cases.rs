@@ -37,15 +37,20 @@ fn rounds_of_claims_on_small_vaults_leave_half_of_the_coins() {
     }
 }
 
+/// Each round sets the median just below what one full vault justifies.
 #[test]
-fn ten_rounds_of_claims_on_full_vaults_leave_the_coins_for_100_more() {
-    let network = Network { claimant_count: 25, vault_count: 100, is_covered: true };
-    let mut cheater =
-        Cheater::new(start_watcher(VAULT_AMOUNT, 64), Random::seed_from_u64(0), network);
-    cheater.repeat_round(Bait::Claims(VAULT_AMOUNT), 240, u32::MAX, Some(4));
-    cheater.world.run_blocks(6);
-    let gain = cheater.take_vaults(4_320, 0, 0.0);
-    assert!(gain <= cheater.cost, "the cheater gains {gain} for {}", cheater.cost);
+fn rounds_of_claims_on_full_vaults_leave_the_coins_for_later_ones() {
+    for margin_blocks in [4_320, u32::MAX] {
+        let mut cheater = start_cheater(VAULT_AMOUNT, 4);
+        for _ in 0..10 {
+            cheater.submit_rejects(240, VAULT_AMOUNT, margin_blocks);
+            cheater.world.mine_with_bids(Bids::Spike(VAULT_AMOUNT / 4_096, 4 * TRAFFIC_RATE));
+            (0..2).for_each(|_| _ = cheater.world.mine_with_bids(Bids::None));
+        }
+        cheater.world.run_node();
+        let coins = cheater.get_watcher_coins();
+        assert!(coins > VAULT_AMOUNT / 10 * 9, "{coins} are left with a margin of {margin_blocks}");
+    }
 }
 
 #[test]
@@ -73,6 +78,17 @@ fn raising_the_moves_of_40_games_costs_several_times_what_the_watcher_pays() {
         cheater.repeat_round(Bait::Moves, 40, 0, spike_divisor);
         let (cost, loss) = (cheater.cost - stakes, VAULT_AMOUNT - cheater.get_watcher_coins());
         assert!(cost > 6 * loss && loss > 10_000_000, "{cost} burns {loss}: {spike_divisor:?}");
+    }
+}
+
+#[test]
+fn moves_confirm_in_the_next_block_of_a_steady_and_expensive_market() {
+    for game_count in [1, 40] {
+        let mut world = World::with_capital(VAULT_AMOUNT, 64, 2_000_000);
+        world.run_blocks(8);
+        let connectors: Vec<_> = (0..game_count).map(|_| world.submit_move()).collect();
+        world.run_blocks(1);
+        assert!(connectors.iter().all(|it| world.is_spent(it)), "game_count is {game_count}");
     }
 }
 

@@ -197,7 +197,7 @@ impl Cheater {
         (connectors, job_count)
     }
 
-    fn submit_rejects(
+    pub fn submit_rejects(
         &mut self,
         count: usize,
         amount: u64,
@@ -268,7 +268,7 @@ impl Cheater {
         self.take_vaults(margin_blocks, package_count, skip_probability)
     }
 
-    /// Once the bids are steady, it skips a quarter of the remaining blocks at the last one's price,
+    /// Once the bids are steady, it skips a third of the past or remaining blocks at the last price,
     /// by moving the deadline forward. An offered bid never falls, so that understates the cost.
     pub fn take_vaults(
         &mut self,
@@ -296,8 +296,9 @@ impl Cheater {
             if let Some(&[first, .., last]) = prices.last_chunk::<STEADY_BLOCKS>()
                 && last <= first + first / 8
             {
-                self.cost += last * u64::from(remaining_blocks / 4);
-                remaining_blocks -= remaining_blocks / 4;
+                let block_count = remaining_blocks.min(margin_blocks - remaining_blocks) / 3;
+                self.cost += last * u64::from(block_count);
+                remaining_blocks -= block_count;
                 let deadline = self.world.compute_deadline(remaining_blocks);
                 let open =
                     connectors.iter().zip(&rejects).filter(|(it, _)| !self.world.is_spent(it));
