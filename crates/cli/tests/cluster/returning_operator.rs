@@ -15,7 +15,7 @@ use crate::payout_network::Network;
 use crate::support::Fixture;
 
 const RETURNING: NodeId = NodeId::Operator(3);
-/// Several times the urgent timeout of a download.
+/// The downloads fail at once, and are repeated twice a second.
 const OUTAGE_DURATION: Duration = Duration::from_secs(4);
 
 #[tokio::test(flavor = "multi_thread")]
@@ -46,11 +46,11 @@ async fn operator_that_returns_to_an_attested_checkpoint_downloads_it_without_a_
 
     let mut peers = devnet.list_running_nodes();
     peers.retain(|node| *node != NodeId::Base);
-    peers.iter().try_for_each(|node| devnet.pause_node(*node))?;
+    devnet.kill_nodes(&peers);
     devnet.restart_nodes(&[RETURNING])?;
     devnet.wait_for_final_block(RETURNING, &[BlockConsumer::Settlement]).await?;
     tokio::time::sleep(OUTAGE_DURATION).await;
-    peers.iter().try_for_each(|node| devnet.resume_node(*node))?;
+    devnet.restart_nodes(&peers)?;
     let node = devnet.connect_node(RETURNING)?;
     wait_until("the operator has the data", TIMEOUT, async || {
         let pending = node.call(&route::GET_SETTLEMENT, &[], &()).await?.pending_checkpoints;
