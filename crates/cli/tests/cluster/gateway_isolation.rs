@@ -82,14 +82,16 @@ async fn request_is_answered_before_its_reads_of_the_nodes_time_out() {
     let company = &Company::start(&fixture).await;
     let gateway = &company.create_gateway("gateway").await;
     wait_for_readiness(gateway, true).await;
-    company.devnet.kill_nodes(&company.devnet.list_operators());
+    for operator in &company.devnet.list_operators()[..2] {
+        company.devnet.pause_node(*operator).unwrap();
+    }
     wait_for_readiness(gateway, false).await;
     let order = company.build_order("rent", 5);
     let request =
         gateway.send_request(Gateway::SPENDING_TOKEN, Method::PUT, "/v1/payments/rent", &order);
-    // A read of the nodes fails after 30 s.
+    // The reads alone take over 12 s, and the wait for a receipt 10 more.
     let (status, answer) =
-        tokio::time::timeout(Duration::from_secs(25), request).await.unwrap().unwrap();
+        tokio::time::timeout(Duration::from_secs(18), request).await.unwrap().unwrap();
     assert!(status == 503 || answer["state"] == "open", "{status}: {answer}");
 }
 
