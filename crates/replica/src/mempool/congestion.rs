@@ -10,6 +10,9 @@
 //!
 //! Senders share the limit by dynamic thresholds (Choudhury and Hahne, 1998): the less room is
 //! left, the fewer operations one sender may queue. So the busiest senders are refused first.
+//!
+//! A sender with a pipeline of payments retries each by itself, so they return in any order, and
+//! those rules would admit one for each backoff. A small reserve beside the limit takes them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -34,6 +37,13 @@ const BACKLOG_TIME: Duration = Duration::from_secs(3);
 const MIN_LIMIT: usize = 256;
 /// A sender may queue this many times the room that is left.
 const SENDER_FACTOR: usize = 16;
+/// A sender with fewer operations in flight gets none of the reserve. A flood of senders with two or
+/// three each would otherwise fill it.
+const MIN_PIPELINE_LENGTH: u64 = 8;
+/// The most nonces by which an operation in the reserve is ahead: 10 s of 50 payments a second.
+const MAX_RESERVED_DISTANCE: usize = 512;
+/// An operation may be ahead by this many times the reserve that is left, so lower nonces go first.
+const RESERVE_FACTOR: usize = 4;
 
 pub struct Congestion {
     max_weight: usize,
@@ -62,6 +72,8 @@ pub struct Limit {
     shared: usize,
     /// For a sender with nothing else in the mempool.
     first_operation: usize,
+    /// Beside the others, for pipelines. It is 0 unless a congestion has lowered the limit.
+    reserve: usize,
 }
 
 impl CommitSample {
@@ -75,7 +87,23 @@ impl CommitSample {
 
 impl Limit {
     pub fn from_weight(max_weight: usize) -> Self {
-        Self { shared: max_weight, first_operation: max_weight }
+        Self { shared: max_weight, first_operation: max_weight, reserve: 0 }
+    }
+
+    /// Whether the reserve takes an operation whose sender has `owned_count` others in the mempool.
+    /// `get_distance` returns by how many nonces it is ahead of its account.
+    pub fn has_reserve(
+        self,
+        reserved_weight: usize,
+        owned_count: usize,
+        get_distance: impl FnOnce() -> u64,
+    ) -> bool {
+        let room = self.reserve.saturating_sub(reserved_weight);
+        room > 0 && {
+            let distance = get_distance();
+            distance.max(owned_count as u64) >= MIN_PIPELINE_LENGTH
+                && distance < MAX_RESERVED_DISTANCE.min(RESERVE_FACTOR * room) as u64
+        }
     }
 
     /// Whether an operation may enter behind `predecessor_count` others of its sender.
@@ -140,7 +168,8 @@ impl Congestion {
             let min_limit = if is_backlog { BACKLOG_LIMIT } else { MIN_LIMIT };
             shared = shared.min(min_limit.max(self.estimate_drainable_weight(now)));
         }
-        Limit { shared, first_operation: shared + shared / 2 }
+        let reserve = if shared < self.max_weight { MIN_LIMIT.max(shared / 2) } else { 0 };
+        Limit { shared, first_operation: shared + shared / 2, reserve }
     }
 
     /// Returns the weight of owned operations that the chain executes in [`TARGET_DELAY`].
@@ -228,7 +257,7 @@ mod tests {
 
     #[test]
     fn the_busiest_senders_are_refused_first() {
-        let limit = Limit { shared: 1_000, first_operation: 1_500 };
+        let limit = Limit { shared: 1_000, first_operation: 1_500, reserve: 0 };
         assert!(limit.has_room(900, 900));
         assert!(!limit.has_room(950, 950) && limit.has_room(950, 10));
         assert!(!limit.has_room(1_200, 1) && limit.has_room(1_200, 0));

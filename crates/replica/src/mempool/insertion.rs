@@ -33,6 +33,22 @@ impl Room {
         self.max_limit.has_room(self.weights.owned, predecessor_count)
             && self.limit.has_room(self.weights.get_backlog(), predecessor_count)
     }
+
+    /// Takes room in the reserve, if it has any, for an operation that would otherwise be refused.
+    fn try_reserve(
+        &mut self,
+        pending: &Pending,
+        owned_count: usize,
+        get_distance: impl FnOnce() -> u64,
+    ) -> bool {
+        let is_reserved = self.max_limit.has_room(self.weights.owned, 0)
+            && self.limit.has_reserve(self.weights.reserved, owned_count, get_distance);
+        if is_reserved {
+            self.weights.owned += pending.get_weight();
+            self.weights.reserved += pending.get_weight();
+        }
+        is_reserved
+    }
 }
 
 impl Mempool {
@@ -66,16 +82,16 @@ impl Mempool {
                 return false;
             }
             let (last_nonce, passed_count) = passed.get(&sender).copied().unzip();
-            if !room.admits(queues.count_predecessors(slot) + passed_count.unwrap_or(0)) {
-                is_full = true;
-                return true;
-            }
+            let has_room = room.admits(queues.count_predecessors(slot) + passed_count.unwrap_or(0));
+            is_full |= !has_room;
             let lacks_predecessor = nonce.checked_sub(1).is_some_and(|previous| {
                 last_nonce != Some(previous) && queues.get_mut((sender, previous)).is_none()
             });
+            let owned_count = queues.count_owned(&sender);
             drop(queues);
-            if (was_refusing || is_full) && lacks_predecessor && nonce > get_nonce(&sender) {
-                return true;
+            let get_distance = || nonce.saturating_sub(get_nonce(&sender));
+            if !has_room || (was_refusing || is_full) && lacks_predecessor && get_distance() > 0 {
+                return !room.try_reserve(pending, owned_count, get_distance);
             }
             passed.insert(sender, (nonce, passed_count.unwrap_or(0) + 1));
             room.weights.owned += pending.get_weight();
@@ -105,10 +121,16 @@ impl Mempool {
                 && (congestion.is_refusing(now)
                     || !gap_limit.has_room(room.weights.gapped, queues.count_owned(&sender)));
             let has_room = room.admits(queues.count_predecessors(slot));
+            let (needs_reserve, owned_count) =
+                (is_gap_refused || !has_room, queues.count_owned(&sender));
+            let get_distance = || match readiness {
+                Readiness::Executable => 0,
+                Readiness::Ahead { account_nonce } => nonce - account_nonce,
+            };
             match queues.get_owned(slot) {
                 Some(entry) if entry.pending.id == pending.id => entry.add_waiter(waiter),
                 Some(_) => waiter.notify(Err(SubmitError::NoncePending { nonce })),
-                None if is_gap_refused || !has_room => {
+                None if needs_reserve && !room.try_reserve(&pending, owned_count, get_distance) => {
                     if !has_room {
                         congestion.record_refusal(now);
                     }
@@ -116,12 +138,16 @@ impl Mempool {
                     waiter.notify(Err(SubmitError::Overloaded));
                 }
                 None => {
-                    room.weights.owned += pending.get_weight();
                     queues.remove(slot);
                     let entry = queues.insert(Arc::new(pending), None, number);
                     entry.waiters = vec![waiter];
                     entry.was_executable = readiness == Readiness::Executable;
                     inserted.push(Arc::clone(&entry.pending));
+                    if needs_reserve {
+                        queues.set_reserved(slot);
+                        continue;
+                    }
+                    room.weights.owned += entry.pending.get_weight();
                     if is_gapped {
                         room.weights.gapped += entry.pending.get_weight();
                         queues.set_gapped(slot);

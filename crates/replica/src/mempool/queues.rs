@@ -33,6 +33,8 @@ pub struct Entry {
     pub was_executable: bool,
     /// It is owned, and an earlier nonce was missing when that was last checked.
     is_gapped: bool,
+    /// It is owned, and counts toward the reserve for pipelines until it leaves, even behind a gap.
+    is_reserved: bool,
     /// It failed in a block for a nonce gap. Leaders skip it and the sender's later ones until an
     /// earlier nonce arrives or executes.
     is_parked: bool,
@@ -51,6 +53,7 @@ pub struct Queues {
     weights: HashMap<Source, usize>,
     total_weight: usize,
     gapped_weight: usize,
+    reserved_weight: usize,
 }
 
 /// Returns the index of `nonce`, or the index at which it belongs.
@@ -84,6 +87,10 @@ impl Queues {
         self.gapped_weight
     }
 
+    pub fn get_reserved_weight(&self) -> usize {
+        self.reserved_weight
+    }
+
     pub fn count_owned(&self, sender: &Address) -> usize {
         self.owned_counts.get(sender).copied().unwrap_or(0)
     }
@@ -93,6 +100,14 @@ impl Queues {
         if let Some(entry) = self.get_mut(slot) {
             entry.is_gapped = true;
             self.gapped_weight += entry.weight;
+        }
+    }
+
+    /// The slot must hold an owned operation that was just inserted, and is not marked as gapped.
+    pub fn set_reserved(&mut self, slot: Slot) {
+        if let Some(entry) = self.get_mut(slot) {
+            entry.is_reserved = true;
+            self.reserved_weight += entry.weight;
         }
     }
 
@@ -111,7 +126,8 @@ impl Queues {
             }
             let mut next_nonce = get_nonce(sender);
             for entry in queue {
-                let is_gapped = entry.source.is_none() && entry.nonce > next_nonce;
+                let is_gapped =
+                    entry.source.is_none() && !entry.is_reserved && entry.nonce > next_nonce;
                 next_nonce = next_nonce.saturating_add((entry.nonce == next_nonce).into());
                 match (std::mem::replace(&mut entry.is_gapped, is_gapped), is_gapped) {
                     (false, true) => {
@@ -180,6 +196,7 @@ impl Queues {
             waiters: Vec::new(),
             was_executable: false,
             is_gapped: false,
+            is_reserved: false,
             is_parked: false,
             nonce,
             weight,
@@ -210,6 +227,7 @@ impl Queues {
         *self.weights.entry(entry.source).or_default() -= entry.weight;
         self.total_weight -= entry.weight;
         self.gapped_weight -= if entry.is_gapped { entry.weight } else { 0 };
+        self.reserved_weight -= if entry.is_reserved { entry.weight } else { 0 };
         Some(entry)
     }
 

@@ -34,12 +34,14 @@ pub struct Weights {
     pub owned: usize,
     /// The part of `owned` that is behind nonce gaps.
     pub gapped: usize,
+    /// The part of `owned` that is in the reserve for pipelines. None of it is in `gapped`.
+    pub reserved: usize,
 }
 
 impl Weights {
-    /// Returns the weight of the owned operations that wait only for the chain.
+    /// Returns the weight of the owned operations that wait only for the chain, outside the reserve.
     pub fn get_backlog(self) -> usize {
-        self.owned - self.gapped
+        self.owned - self.gapped - self.reserved
     }
 }
 
@@ -58,6 +60,7 @@ impl Stripes {
             total: sum.total + queues.get_total_weight(),
             owned: sum.owned + queues.get_weight(None),
             gapped: sum.gapped + queues.get_gapped_weight(),
+            reserved: sum.reserved + queues.get_reserved_weight(),
         })
     }
 

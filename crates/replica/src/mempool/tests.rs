@@ -112,17 +112,50 @@ fn no_operation_that_follows_a_refusal_or_exceeds_the_room_reaches_verification(
     assert_eq!(passed[799..], [(1, 804), (3, 4), (3, 5), (3, 6)]);
 }
 
-#[test]
-#[should_panic(expected = "retries were refused")]
-fn a_congested_node_with_room_admits_a_light_senders_retries_in_any_order() {
-    let (mempool, now) = (Mempool::new(850), Instant::now());
-    submit(&mempool, 1, 0..2_000, now);
-    let retry = |nonce| {
-        assert_eq!(submit(&mempool, 1, 800..801, now), 1, "the congestion has ended");
-        submit(&mempool, 2, nonce..nonce + 1, now)
+/// Submits one operation of an account with the nonce 0, while the congestion limit is 2,048.
+/// Returns whether it is admitted.
+fn submit_in_congestion(mempool: &Mempool, sender: u8, nonce: u64) -> bool {
+    let (now, mut sample) = (Instant::now(), CommitSample::default());
+    sample.add_operation(0, Some(Duration::from_secs(2)));
+    // The times are in the future, so that the congestion lasts on a slow machine.
+    let start_congestion = || {
+        let mut congestion = Congestion::new(mempool.max_owned_weight);
+        let times = [3_600, 3_601].map(|seconds| now + Duration::from_secs(seconds));
+        times.iter().for_each(|time| congestion.record_commit(&sample, *time));
+        congestion.record_refusal(times[1]);
+        *mempool.congestion.lock() = congestion;
     };
-    let refused_count: usize = (0..30).rev().map(retry).sum();
-    assert!(refused_count == 0, "{refused_count} of 30 retries were refused");
+    let waiter = Waiter { index: 0, outcomes: mpsc::unbounded_channel().0 };
+    let mut operations = vec![(build_pending(sender, nonce, now), waiter)];
+    start_congestion();
+    mempool.screen_owned(&mut operations, |_| 0);
+    let Some((pending, waiter)) = operations.pop() else { return false };
+    let readiness =
+        if nonce == 0 { Readiness::Executable } else { Readiness::Ahead { account_nonce: 0 } };
+    start_congestion();
+    mempool.insert_owned(vec![Candidate { pending, waiter, readiness }]) == 0
+}
+
+#[test]
+fn a_congested_node_admits_a_pipeline_in_any_order_from_a_bounded_reserve() {
+    let (mempool, now) = (Mempool::new(65_536), Instant::now());
+    submit(&mempool, 1, 0..3_000, now);
+    let count_admitted = |sender, nonces: Range<u64>| {
+        nonces.rev().filter(|nonce| submit_in_congestion(&mempool, sender, *nonce)).count()
+    };
+    assert_eq!(count_admitted(1, 3_000..3_100), 0, "the busiest sender has used the reserve");
+    assert_eq!(count_admitted(2, 0..30), 30, "retries were refused");
+    assert_eq!(count_admitted(3, 1..8), 0, "a short pipeline has used the reserve");
+    assert_eq!(count_admitted(4, 1..2_000), 511);
+    (5..30).for_each(|sender| _ = count_admitted(sender, 1..512));
+    mempool.limit_gapped(Instant::now(), |_| 0);
+    let weights = mempool.stripes.sum_weights();
+    assert_eq!((weights.reserved, weights.get_backlog()), (1_024, 3_001));
+    assert_eq!(count_admitted(99, 0..1), 1, "the reserve has displaced a first operation");
+
+    let segment = build_segment(&mempool.list_candidates(&[]).operations);
+    mempool.remove_executed(0, [segment].iter());
+    assert_eq!(mempool.stripes.sum_weights().reserved, 0);
 }
 
 #[test]
