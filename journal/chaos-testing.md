@@ -50,3 +50,5 @@ With two rounds inside the load, those outages delay more than 1% of the transfe
 
 CPU time is still the larger cause. One run of `chaos --accounts 200000 --seed 38116` at `41dcdfa5` used 28 of 32 cores of an EPYC without AVX-512, at 2 to 4 blocks a second, and its median was 10 to 29 s in each period of 39 s.
 The scenario's own process also logged "accept error: Too many open files", which was not investigated. The run was stopped after 195 s, so the checker did not judge it.
+One later run with five nodes showed no leak in that process: it held at most 410 files, and about as many at the end of the faults as at their start.
+It has a proxy for each ordered pair of nodes, with two listeners, and two sockets for each connection. About 12 files for each pair make 20,000 with 41 nodes, the limit that a later run reached. That is an extrapolation.
