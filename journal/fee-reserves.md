@@ -17,7 +17,7 @@ No speed of raising changes that enough. A bid needs a limit that does not depen
 |---|---|
 | Cap a Reject at its vault's amount | An ordinary market [then takes small vaults](bug-reject-fee-cap.md). |
 | A floor of (`V` − amount) / 2 alone, as a review proposed | On paper, 800 vaults of 10^8 are then left with 4 × 10^7 once smaller Claims have run. It also protects only half a vault of a rich watcher. |
-| Raise the ceiling with the blocks that a Reject has missed | The attacker resets it by letting one batch confirm, or by displacing it. The age of a Reject serves instead. |
+| Raise the ceiling with the blocks that a Reject has missed | The attacker resets it by letting one batch confirm, or by displacing it. The blocks that outbid any Reject serve instead. |
 | Allow twice the lowest recent median | Faking it costs 64 half blocks once, and then half a block for each round. |
 | Scale the bid reserve with the vaults | A watcher of a large network would pay no exit. |
 | **Two limits for a Reject, a pace for moves, and a floor for each kind of fee** | Selected. |
@@ -29,8 +29,8 @@ A Reject bids up to the larger of two rates.
 - **What the vaults justify.** It is the claimed total / (300 × the blocks until its deadline), between 1/4,096 and 1/64 of its own vault. Buying every block then costs more than the vaults hold, and letting the Rejects
   confirm burns little. The rate falls as the Rejects confirm, so the first may bid twice the mean of what the coins allow, where they had half of it.
   A model that did not write this emptied those coins on real processes, with 21 rounds of bare Claims on full vaults, and then took 30 vaults for the price of one. Each claimant can claim each vault again, and the search had too few such Claims.
-  Any rate in proportion to value can be drained by enough Claims, also with a second floor, so this one now rises linearly over the first 512 blocks of the Reject's time, and is 0 for a Claim with no deadline.
-  By computation, those rounds then cost over 100 vaults, and about 12 with 40 claimants of 800 vaults. The age follows the deadline, so letting other Rejects confirm does not reset it, and a restart starts at the full rate.
+  Any rate in proportion to value can be drained by enough Claims, also with a second floor, so this one now rises linearly over 512 blocks that outbid any Reject, or half of its time, and is 0 for a Claim with no deadline.
+  By computation, those rounds then cost over 100 vaults, and about 12 with 40 claimants of 800 vaults. Waiting behind a backlog does not count, letting other Rejects confirm does not reset it, and a restart starts at the full rate.
 - **What an ordinary market may need.** This is the old ceiling, but all such bids together take at most half of the coins. More than 1,080 blocks before it is urgent, a Reject gets 1/64 of that.
   The count of those fees is in memory, so a restart lets an attacker take half again, down to the floor.
 
@@ -79,7 +79,7 @@ It does not run the guard. The transactions' terms are copied from it, and tests
 | Attack on a watcher with only its bid reserve | Gain | Price before | Price now |
 |---|---|---|---|
 | The Rejects of 800 full vaults; it stays connected | 800 `V` | 418 `V` | 863 `V` |
-| The same after two absences | 800 `V` | 179 `V` | **311 `V`** |
+| The same after two absences | 800 `V` | 179 `V` | **310 `V`** |
 | The moves of 40 games, with no draining | Every vault | 25 `V` | **15 `V`** |
 
 The last price fell, because slower raises are what makes draining expensive. Before, draining those moves cost about as much as it burned.

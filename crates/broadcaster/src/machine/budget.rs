@@ -20,8 +20,8 @@ const REPAYMENT_SLOT_COUNT: u64 = 512;
 /// keep out the repayments that restore the reserves.
 const RESIDUAL_REJECT_DIVISOR: u64 = 256;
 const RESIDUAL_FEE_DIVISOR: u64 = 4_096;
-/// If disputes have spent even those, ordinary fees have this fraction of the rest. That is at most
-/// about 2% a day.
+/// If disputes have spent even those, each such tier has this fraction of the rest. That is at most
+/// about 2% a day for each.
 const LAST_FEE_DIVISOR: u64 = 32_768;
 
 pub(super) fn sum_outputs<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
@@ -188,7 +188,8 @@ impl Budget {
             // Together these take at most half, however many rounds of Claims or games there are.
             Tier::Provoked => compute_reject_coins(5 * sixth)
                 .min(compute_reject_coins(0).saturating_sub(self.provoked_fees) / 2)
-                .max(compute_reject_coins(4 * sixth) / RESIDUAL_REJECT_DIVISOR),
+                .max(compute_reject_coins(4 * sixth) / RESIDUAL_REJECT_DIVISOR)
+                .max(compute_reject_coins(0) / LAST_FEE_DIVISOR),
             Tier::ReservedPost => compute_fee_coins(disputes).max(residual_fees),
             Tier::Ordinary => compute_fee_coins(disputes).saturating_sub(posts).max(residual_fees),
         }
@@ -283,6 +284,7 @@ mod tests {
         assert_eq!(shares, [3, 1, 1, 1, 2, 1, 1]);
         budget.total = disputes / 3;
         assert!(budget.get_share(Tier::Ordinary) > 0, "no Repay can restore the coins");
+        assert!(budget.get_share(Tier::Provoked) > 0, "no defence has a fee");
     }
 
     #[test]

@@ -24,7 +24,8 @@ const MIN_SLOTS_PER_BLOCK: u64 = 30;
 /// the coins that any Reject may spend. An attacker must buy all earlier blocks to see a higher bid.
 const FULL_BID_BLOCKS: u64 = 1_080;
 const EARLY_DIVISOR: u64 = 64;
-/// The rate that a vault justifies is reached after this many blocks, or half of the Reject's time.
+/// The rate that a vault justifies is reached once this many blocks have outbid Rejects, or half of
+/// the Reject's time.
 /// Each claimant can claim each vault again, so it must cost many blocks to see the full rate.
 const RAMP_BLOCKS: u32 = 512;
 /// The bounds of the rate that a vault's value justifies, as divisors of that value. The lower rate
@@ -42,6 +43,7 @@ fn count_job_slots(id: JobId) -> u64 {
 struct Ceilings {
     budget: Budget,
     tip: BaseHeight,
+    uncontested_block_count: u32,
     backlogs: ByClass<u64>,
     /// The weights among which each dispute class divides its fees.
     total_weights: ByClass<Weights>,
@@ -98,6 +100,7 @@ impl FeeMachine {
         Ceilings {
             budget: self.compute_budget(),
             tip: self.tip,
+            uncontested_block_count: self.queue.uncontested_block_count,
             backlogs: ByClass::from_fn(|class| self.count_pending_slots(class)),
             total_weights,
             challenge_weights,
@@ -170,8 +173,9 @@ impl Ceilings {
         let coins = self.budget.get_class_coins(Class::Reject, Tier::VaultReject(terms.value));
         let affordable_rate = (2 * u128::from(coins)).saturating_mul(terms.get_weights().by_value)
             / (total + self.ready_reject_weights.by_value).max(1);
-        let ramp_blocks = (terms.timeout_blocks / 2).clamp(1, RAMP_BLOCKS);
-        let age_blocks = (terms.timeout_blocks.saturating_sub(block_count) + 1).min(ramp_blocks);
+        let timeout_blocks = terms.timeout_blocks.saturating_sub(self.uncontested_block_count);
+        let ramp_blocks = (timeout_blocks / 2).clamp(1, RAMP_BLOCKS);
+        let age_blocks = (timeout_blocks.saturating_sub(block_count) + 1).min(ramp_blocks);
         (deterrent_rate.min(affordable_rate) * u128::from(age_blocks) / u128::from(ramp_blocks))
             as u64
     }

@@ -85,6 +85,8 @@ pub struct FeeMachine {
     reject_floor: RejectFloor,
     /// The last tip whose block outbid Rejects.
     outbid_height: Option<BaseHeight>,
+    /// The last tip that was checked for that.
+    checked_height: BaseHeight,
     package_count: u64,
     coin_index_height: BaseHeight,
     /// The deadline of the last move or Reject that was invalid, and the reason.
@@ -114,6 +116,7 @@ impl FeeMachine {
             reject_sharing_height: BaseHeight(0),
             reject_floor: RejectFloor::default(),
             outbid_height: None,
+            checked_height: BaseHeight(0),
             package_count: 0,
             coin_index_height: BaseHeight(0),
             invalid_move: None,

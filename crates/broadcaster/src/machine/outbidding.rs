@@ -80,8 +80,11 @@ impl FeeMachine {
         if let Some(rate) = outbid_rates.get(rejects().count() / 16) {
             self.reject_floor.record_block(self.tip, *rate);
         }
+        let is_new_tip = std::mem::replace(&mut self.checked_height, self.tip) != self.tip;
         if !outbid_rates.is_empty() {
             self.outbid_height = Some(self.tip);
+        } else if is_new_tip {
+            self.queue.uncontested_block_count += 1;
         }
     }
 }

@@ -26,7 +26,8 @@ pub(super) struct Terms {
     pub class: Class,
     pub bidding: Bidding,
     pub deadline: Option<BaseHeight>,
-    /// The blocks that a broadcast had left when it first had a finite deadline, or 0 until then.
+    /// The blocks that a broadcast had left when it first had a finite deadline, plus
+    /// [`Queue::uncontested_block_count`] at that time. It is 0 until then.
     pub timeout_blocks: u32,
     pub weight: u8,
     pub value: u64,
@@ -89,6 +90,8 @@ pub(super) struct Queue {
     pub fees_paid: u64,
     /// The part of `fees_paid` that was for Rejects and defences, which an attacker can cause cheaply.
     pub provoked_fees: u64,
+    /// The blocks so far that outbid no Reject. Waiting behind a backlog in those raises no bid.
+    pub uncontested_block_count: u32,
     next_sequence: u64,
 }
 
@@ -174,8 +177,10 @@ impl Queue {
         let Broadcast { class, deadline, fee_cap, weight, value, is_defence, .. } = broadcast;
         // At worst it has a fee child to itself, and so pays for two slots.
         let max_rate = fee_cap.map_or(u64::MAX, |cap| round_down(cap.to_sat() / 2));
-        let timeout_blocks = (deadline.filter(|deadline| deadline.0 < u32::MAX))
-            .map_or(0, |deadline| deadline.count_blocks_since(tip).max(1));
+        let timeout_blocks =
+            (deadline.filter(|deadline| deadline.0 < u32::MAX)).map_or(0, |deadline| {
+                deadline.count_blocks_since(tip).max(1).saturating_add(self.uncontested_block_count)
+            });
         if let Some(mut job) = self.detach_job(JobId::Broadcast(txid)) {
             if job.terms.timeout_blocks == 0 {
                 job.terms.timeout_blocks = timeout_blocks;

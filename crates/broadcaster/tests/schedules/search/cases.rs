@@ -1,5 +1,8 @@
 //! One scripted case for each rule that the search relies on.
 
+use bitcoin::OutPoint;
+use tovana_broadcaster::testing::chain::{build_spend, build_transaction};
+
 use super::market::TRAFFIC_RATE;
 use super::*;
 
@@ -27,6 +30,41 @@ fn shaped_packages_keep_no_class_out_of_more_than_60_blocks() {
     }
 }
 
+/// A package of 8 Rejects and their 8 tree nodes takes 17 slots. With 9 left, no block looks full.
+#[test]
+fn package_is_outbid_by_a_block_that_has_too_few_free_slots_for_it() {
+    let mut world = start_watcher(3 * VAULT_AMOUNT, 16);
+    let (mut connectors, mut broadcasts) = (Vec::new(), Vec::new());
+    for _ in 0..8 {
+        let node =
+            build_transaction([world.chain.take_connector()], Vec::from([build_open_output(0)]));
+        connectors.push(world.chain.take_connector());
+        let inputs = [*connectors.last().unwrap(), OutPoint::new(node.compute_txid(), 0)];
+        let reject = build_transaction(inputs, vec![build_open_output(0)]);
+        let reject = Broadcast::new(Class::Reject, reject).with_open_anchor(0);
+        broadcasts.extend([Broadcast::new(Class::Reject, node), reject]);
+    }
+    world.node.submit_broadcasts(broadcasts);
+    for _ in 0..16 {
+        world.run_node();
+        for coin in world.chain.take_coins(291) {
+            world.chain.submit_transaction(build_spend(&[coin], &[], TRAFFIC_RATE));
+        }
+        world.chain.mine_block();
+    }
+    assert!(connectors.iter().all(|connector| world.is_spent(connector)));
+}
+
+/// An ordinary market must be followed even for a small vault, and a cheater can imitate one.
+#[test]
+#[should_panic(expected = "no exit can be paid")]
+fn rounds_of_claims_on_small_vaults_leave_the_coins_for_an_exit() {
+    let mut cheater = start_cheater(3 * VAULT_AMOUNT + FEE_RESERVE, 1);
+    cheater.repeat_round(Bait::Claims(10_000), 240, 1_080, Some(4));
+    let (coins, cost) = (cheater.get_watcher_coins(), cheater.cost);
+    assert!(coins > 2 * VAULT_AMOUNT, "no exit can be paid in full from {coins}, for {cost}");
+}
+
 #[test]
 fn rounds_of_claims_on_small_vaults_leave_half_of_the_coins() {
     for capital in [VAULT_AMOUNT, 8 * VAULT_AMOUNT] {
@@ -51,6 +89,28 @@ fn rounds_of_claims_on_full_vaults_leave_the_coins_for_later_ones() {
         let coins = cheater.get_watcher_coins();
         assert!(coins > VAULT_AMOUNT / 10 * 9, "{coins} are left with a margin of {margin_blocks}");
     }
+}
+
+/// A parent that is not known yet stands for a backlog, which costs the cheater no fee either.
+#[test]
+fn waiting_in_blocks_that_outbid_nothing_raises_no_reject() {
+    let mut world = start_watcher(VAULT_AMOUNT, 64);
+    let outputs = vec![build_open_output(0); 240];
+    let parent = build_transaction([world.chain.take_connector()], outputs);
+    let (txid, deadline) = (parent.compute_txid(), world.compute_deadline(4_320));
+    let rejects = (0..240).map(|vout| {
+        let reject = build_transaction([OutPoint { txid, vout }], vec![build_open_output(0)]);
+        (Broadcast::new(Class::Reject, reject).with_open_anchor(0).with_deadline(deadline))
+            .with_value(VAULT_AMOUNT)
+    });
+    world.node.submit_broadcasts(rejects.collect());
+    world.run_blocks(300);
+    world.chain.submit_transaction(parent);
+    world.chain.mine_block();
+    world.mine_with_bids(Bids::Spike(VAULT_AMOUNT / 4_096, 4 * TRAFFIC_RATE));
+    world.mine_with_bids(Bids::None);
+    let fees = world.node.sum_fees(&world.chain, |_| true);
+    assert!((1..VAULT_AMOUNT / 200).contains(&fees), "the Rejects cost {fees}");
 }
 
 #[test]

@@ -23,8 +23,7 @@ const MARGINS: [u32; 3] = [1_080, 2_500, 4_320];
 /// A move that waits for a final Assert has this many blocks.
 const MOVE_BLOCKS: u32 = 23;
 const MOVES_PER_GAME: u32 = 30;
-/// No round of one bait starts later than this after the first.
-const MAX_DRAINING_BLOCKS: u32 = 150;
+const MAX_ROUND_COUNT: u32 = 60;
 /// The simulated base ledger has 22,000 connectors.
 const MAX_JOB_COUNT: usize = 19_000;
 
@@ -111,8 +110,7 @@ impl Cheater {
     ) {
         let block_count =
             if matches!(bait, Bait::Moves | Bait::Defences) { MOVE_BLOCKS - 1 } else { 60 };
-        let end_height = self.world.compute_deadline(MAX_DRAINING_BLOCKS);
-        while self.world.chain.get_height() < end_height {
+        for _ in 0..MAX_ROUND_COUNT {
             self.world.run_node();
             let coins = self.get_watcher_coins();
             let (connectors, job_count) = self.submit_bait(bait, count, margin_blocks);

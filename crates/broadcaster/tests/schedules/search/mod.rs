@@ -153,7 +153,7 @@ fn play_schedule(mut random: Random, coverage: &Coverage) {
 #[test]
 fn no_schedule_gains_the_cheater_more_than_it_costs_or_delays_an_exit() {
     let cases = ["stranger", "restart", "drained watcher", "40 games"];
-    run_schedules(40..=40, &cases, |random, coverage| {
+    run_schedules(60..=120, &cases, |random, coverage| {
         // Scripts are verified on the schedule's own thread.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
         pool.install(|| play_schedule(random, coverage));
