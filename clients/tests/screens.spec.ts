@@ -165,20 +165,22 @@ test("a transfer can be cancelled at a zero balance", async ({ devnet, openPhone
   const [{ wallet, mnemonic }, payee] = [await devnet.createUser(), await devnet.createUser(0n)];
   let phone = await openPhone();
   await phone.restoreWallet(mnemonic);
-  // A request that a route of the page holds would be sent when the page closes.
-  const context = phone.page.context();
-  await context.route(SUBMISSION_URL, (route) => route.abort());
+  // A request that a route holds may be sent when the page closes, so the page starts none.
+  await phone.page.evaluate(() => {
+    const sendRequest = fetch.bind(window);
+    window.fetch = (request, options) =>
+      request instanceof Request && request.url.includes("/v1/operations")
+        ? Promise.reject(new TypeError("Failed to fetch"))
+        : sendRequest(request, options);
+  });
   await phone.submitAmount(`/send/${payee.wallet.address}`, "25");
   await phone.tap("Send now");
   await phone.expectTitle("In progress");
   const route = new URL(phone.page.url()).hash.slice(1);
-  await context.setOffline(true);
   await phone.page.close();
   await wallet.sendPayment(payee.wallet.address, "all", { idempotencyKey: "all" });
   await devnet.expectBalance(wallet.address, 0n);
 
-  await context.unrouteAll();
-  await context.setOffline(false);
   phone = await phone.openTab(route);
   await phone.tap("Cancel this payment");
   await phone.tap("Yes, cancel it");
