@@ -18,6 +18,7 @@ import pytest
 from conftest import EXECUTABLE, TIMEOUT_SECONDS, Devnet
 
 TOKEN = "token-of-the-joint-test"
+LIMITED_TOKEN = "limited-token-of-the-joint-test"
 HEADERS = {"Authorization": f"Bearer {TOKEN}", "Content-Type": "application/json"}
 STARTING_BALANCE = 500_000
 
@@ -94,7 +95,7 @@ def company(devnet: Devnet, tmp_path: Path) -> Iterator[Company]:
     (address_line, _), *others = {tuple(output.splitlines()[-3:-1]) for output in outputs}
     assert others == []
     devnet.run_wallet("--timeout=5m", "send", address_line.split()[1], str(STARTING_BALANCE))
-    (tmp_path / "tokens").write_text(TOKEN)
+    (tmp_path / "tokens").write_text(f"{TOKEN}\n{LIMITED_TOKEN} max_amount=0")
     options = "--listen=127.0.0.1:0 --token-file=tokens --joint-account=ceremony/account-2.json"
     command = [EXECUTABLE, "gateway", f"--wallet={devnet.directory}/wallet", *options.split()]
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as process:
@@ -182,6 +183,14 @@ def test_rejection_by_one_signer_leaves_the_payment_payable(company: Company) ->
         company.call("PUT", f"/v1/payments/{payment_id}", order)
     with company.start_signer(3, "reject", "rejected") as signer:
         assert signer.stdout is not None and any("1 of 2" in line for line in signer.stdout)
+    # A token with a limit poses as two signers.
+    exchange = {"signer_index": 1, "is_cancellation": True, "commitment": "00"}
+    headers = HEADERS | {"Authorization": f"Bearer {LIMITED_TOKEN}"}
+    with pytest.raises(urllib.error.HTTPError, match="403"):
+        for index in (1, 2, 1, 2):
+            data = json.dumps(exchange | {"signer_index": index}).encode()
+            url = f"{company.url}/v1/approvals/rejected"
+            urllib.request.urlopen(urllib.request.Request(url, data, headers))
     assert not company.call("GET", "/v1/payments/rejected")["is_cancelling"]
     company.sign_together([1, 2], "approve", ["rejected"])
 

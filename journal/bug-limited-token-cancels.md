@@ -7,6 +7,8 @@
 - **Fix.** `Token::controls_payment` decides both who sees a link's secret and who cancels: a token with a limit, only
   for its own payments, whose cost it was charged already. Charging the fee instead would still have let a token with
   `max_amount=10` end every payout. `max_amount` now also counts the fee once for each part of a split withdrawal.
+- **Broken once.** Another model started the cancellation of a joint payment with two rejections that it had made up.
+  Both routes now go through `start_cancellation`.
 - **Cost.** After a limited token is replaced, its open payments need an unlimited token to be cancelled.
 - **Remains.** Each database counts `daily_limit` alone, because the ledger does not know tokens.
 - **Tests.** `token_with_a_limit_cancels_only_its_own_payments`. Expected to fail:

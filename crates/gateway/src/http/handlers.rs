@@ -121,10 +121,11 @@ pub async fn get_proposal(
 
 pub async fn exchange_approval(
     State(gateway): GatewayState,
+    Extension(token): Extension<Token>,
     Path(Id(id)): Path<Id>,
     Json(exchange): Json<Exchange>,
 ) -> JsonResult<ExchangeResult> {
-    gateway.exchange_approval(&id, exchange).await.map(Json)
+    gateway.exchange_approval(token, &id, exchange).await.map(Json)
 }
 
 pub async fn put_customer(

@@ -24,6 +24,7 @@ use crate::Gateway;
 use crate::error::{Error, Result};
 use crate::payments::{Order, Payment, PaymentKind, Signal};
 use crate::store::StoredPayment;
+use crate::tokens::Token;
 
 /// What a signer is asked to approve.
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -86,6 +87,7 @@ impl Gateway {
 
     pub(crate) async fn exchange_approval(
         self: &Arc<Self>,
+        token: Token,
         id: &str,
         exchange: Exchange,
     ) -> Result<ExchangeResult> {
@@ -104,8 +106,11 @@ impl Gateway {
         let request = coordinator.accept_exchange(subject, exchange)?;
         if is_idle && coordinator.check_approvals(subject).is_ok() {
             // A cancellation cannot be undone, so it starts only when enough signers are present.
-            if subject.is_cancellation && !payment.is_cancelling {
-                self.store.request_cancellation(id).await?;
+            if subject.is_cancellation
+                && !payment.is_cancelling
+                && let Some(stored) = self.store.load_payment(id).await?
+            {
+                self.start_cancellation(token, &stored).await?;
                 self.signal_driver(id, Signal::Cancel);
             } else {
                 self.signal_driver(id, Signal::Retry);

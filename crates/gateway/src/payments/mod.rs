@@ -230,16 +230,26 @@ impl Gateway {
         };
         check_kind(&stored.payment, kind, ErrorCode::NotFound)?;
         if stored.payment.is_open() && !stored.payment.is_cancelling {
-            if !token.controls_payment(stored.token_digest) {
-                let message = format!(
-                    "another token has created {id:?}, and a token with a limit cancels only its own"
-                );
-                return Err(Error::new(Code::Forbidden, message));
-            }
-            self.store.request_cancellation(&id).await?;
+            self.start_cancellation(token, &stored).await?;
             stored.payment.is_cancelling = true;
         }
         Ok(self.wait_for_attempt(stored, Signal::Cancel, deadline).await.payment)
+    }
+
+    /// Nothing undoes it, and the caller then sends [`Signal::Cancel`].
+    pub(crate) async fn start_cancellation(
+        &self,
+        token: Token,
+        stored: &StoredPayment,
+    ) -> Result<()> {
+        let id = &stored.payment.id;
+        if !token.controls_payment(stored.token_digest) {
+            let message = format!(
+                "another token has created {id:?}, and a token with a limit cancels only its own"
+            );
+            return Err(Error::new(Code::Forbidden, message));
+        }
+        Ok(self.store.request_cancellation(id).await?)
     }
 
     async fn accept_cancellation(
