@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::segment::Position;
 use crate::{StoreError, run_blocking, runtime};
 
 /// A client has by then asked another node.
@@ -15,11 +16,10 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The receipts and repeats of submitted operations.
 pub static SUBMISSIONS: ClientPool = ClientPool::new(16);
-/// Reads of one operation. Most take under a millisecond, and some wait for the archive.
+/// Reads of one operation.
 pub static LOOKUPS: ClientPool = ClientPool::new(8);
-/// Searches of the archive for an identifier that the local index lacks. A copy that hangs must not
-/// hold up the lookups of recent operations.
-pub static ARCHIVE_SEARCHES: ClientPool = ClientPool::new(16);
+/// Reads that are known to need the archive. A copy that hangs must not hold up recent operations.
+pub static ARCHIVE_READS: ClientPool = ClientPool::new(16);
 /// Reads of the ledger's state.
 pub static STATE_READS: ClientPool = ClientPool::new(4);
 /// A page reads up to 500 segments.
@@ -42,6 +42,15 @@ impl ClientPool {
     /// For work so long that a full queue would take minutes.
     const fn with_queue_timeout(thread_count: usize) -> Self {
         Self { permits: Semaphore::const_new(thread_count), has_queue_timeout: true }
+    }
+
+    /// Returns the pool for a read that starts at `position`.
+    pub fn select_for_position(
+        &'static self,
+        position: Position,
+        archived_count: u64,
+    ) -> &'static Self {
+        if position.get_segment_index() < archived_count { &ARCHIVE_READS } else { self }
     }
 
     /// Runs `work` on a blocking thread. It keeps its permit even if the caller is dropped.
@@ -75,6 +84,14 @@ mod tests {
         assert_eq!(count_free_permits().await.unwrap(), 0);
         let _second = POOL.acquire_permit().await;
         assert!(matches!(count_free_permits().await, Err(StoreError::Overloaded)));
+    }
+
+    #[test]
+    fn only_a_read_of_an_archived_segment_takes_the_pool_of_the_archive() {
+        for (segment_index, expected) in [(7, &ARCHIVE_READS), (8, &STREAM_PAGES)] {
+            let pool = STREAM_PAGES.select_for_position(Position::new(segment_index, 0), 8);
+            assert!(std::ptr::eq(pool, expected), "segment {segment_index}");
+        }
     }
 
     #[test]

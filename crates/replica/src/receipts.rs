@@ -13,7 +13,7 @@ use tovana_protocol::{
 };
 
 use crate::chain::Chain;
-use crate::client_pools::{ARCHIVE_SEARCHES, ClientPool, LOOKUPS, SUBMISSIONS};
+use crate::client_pools::{ARCHIVE_READS, ClientPool, LOOKUPS, SUBMISSIONS};
 use crate::runtime::Instant;
 use crate::segment::{HashedSegment, Position};
 use crate::store::{Index, Tier};
@@ -103,7 +103,7 @@ impl Chain {
         // Entries move to the archive, and never back, so a later search misses none.
         if !ids.is_empty() {
             let search = |chain: &Self, index: &Index, _: &View| chain.find_in_archive(index, ids);
-            found.extend(self.read_index(&ARCHIVE_SEARCHES, search).await?);
+            found.extend(self.read_index(&ARCHIVE_READS, search).await?);
         }
         Ok(found)
     }
@@ -231,6 +231,7 @@ impl Chain {
         position: Position,
     ) -> Result<Receipt, StoreError> {
         let chain = Arc::clone(self);
+        let pool = pool.select_for_position(position, self.log.count_archived_segments());
         pool.run_work(move || {
             let certified_header = chain.get_receipt_header(position)?;
             Ok(Receipt {

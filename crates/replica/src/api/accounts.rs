@@ -267,5 +267,7 @@ async fn read_payments(
             .filter(|(_, it)| involves_account(&it.operation, &address, Direction::Received));
         Ok((payments.collect(), next_start))
     };
-    replica.chain.read_index(&STREAM_PAGES, read_page).await
+    let archived_count = replica.chain.log.count_archived_segments();
+    let pool = STREAM_PAGES.select_for_position(Position(start), archived_count);
+    replica.chain.read_index(pool, read_page).await
 }

@@ -182,8 +182,9 @@ pub fn list_epochs(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_vote_follows_its_record_and_a_certificate_follows_the_vote() {
+    /// After a slow sync, the writer pauses on a timer of the runtime.
+    #[tokio::test]
+    async fn a_vote_follows_its_record_and_a_certificate_follows_the_vote() {
         let directory = tempfile::tempdir().unwrap();
         let (files, _) = Files::open(directory.path()).unwrap();
         let (commands, receiver) = mpsc::channel();
@@ -199,7 +200,7 @@ mod tests {
             commands.send(vec![Command::Run(barrier, Box::new(observe))]).unwrap();
         }
         drop(commands);
-        futures::executor::block_on(execute_commands(files, receiver, drop)).unwrap();
+        execute_commands(files, receiver, drop).await.unwrap();
         assert_eq!(Vec::from_iter(observations.try_iter()), [(0, 0), (1, 1), (2, 1)]);
     }
 }
