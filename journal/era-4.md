@@ -1,6 +1,6 @@
 # Era 4: five proposed rules
 
-**This is a proposal by one model. No other model has reviewed it, and nothing of it is built.** Every statement about a test comes from reading it, not from running it.
+**This is a proposal by one model. A model that did not write it [reviewed it](#review) by reading, and nothing of it is built.** Every statement about a test comes from reading it, not from running it.
 Figures are computed from the default parameters unless marked. Paths start at `crates/ledger/src/` unless they name a crate.
 
 | Rule | Fixes | Expected failures that it turns | Recommendation |
@@ -137,3 +137,46 @@ Instant fronting stays exposed, and so does a post that is deferred for its fund
 - Rule 3 does not know of Payouts that were credited earlier, which the joint signer's check for an unspent connector covers. Rule 4 refunds old unpayable withdrawals 30 days after the start. Rule 5 needs `L` to be after the start.
 - The graph does not change, but the commit still needs every member, sweeps every vault and reopens every channel. The yearly renewal costs the same, so adopt era 4 in its place.
 - Not checked: whether released clients tolerate the error `FundsHeld`, a block that holds the new operation, and a certificate without a watcher whose lease has just lapsed.
+
+## Review
+
+A model that did not write the proposal read it against the ledger's rules and the named tests. It ran no test, so each attack is an argument. The text above is unchanged. **No rule is ready to build as written.**
+
+| Rule | Verdict | Its tests, traced through their source |
+|---|---|---|
+| 1 | Needs three changes | All three would pass. |
+| 2 | **Broken** by two attacks, each with a repair | All three would pass, in spite of both attacks. |
+| 3 | Needs one change | None exists. |
+| 4 | Needs two changes | `pending_withdrawals_expire_only_in_era_1` is unaffected. |
+| 5 | Needs one change, or it **loses a deposit** | The two named tests do contradict each other. |
+
+**Rule 1.** I found no theft.
+- The sum of holds needs 128 bits. `netting_overflows_no_balance_and_uses_no_idempotency_key_twice` already defers three transfers of `u64::MAX / 2` from one sender.
+- A withdrawal that a wallet signs again is another signed action, so it holds twice, and can make a funded account overdrawn. Hold once for each sender and connector.
+- A quorum can keep an exit out until `last_height`: it imports the block in its log, and the post fails with `FundsHeld`. The exit then depends on a later post, which I did not check in released wallets. The API must map the error to an existing `ErrorCode`, since released clients cannot parse a new one.
+
+**Rule 2.** The argument for trimming holds, and 512 imports is a true bound.
+- **A stale balance creates money.** Select spans imports, and locks only senders. An account is first visited as a recipient, spends its balance, and is then kept as a sender against the balance that was read first, as `compute_net_balances` reads it.
+  Its recipient is credited, and its debit fails or panics the guest. Store only net changes, and read each balance after its lock.
+- **The advance overflows the totals.** A quorum logs a cycle whose gross total just fits in 64 bits. A deposit between Credit and Debit passes the check in `credit_vault`, which counts only the backing, and `move_funds` saturates.
+  Apply each account's net change, debits first. No advance then exists.
+- With rule 3, Select must reserve the pair `(connector, amount)`. Otherwise another account takes it before Debit, and one Payout debits both.
+- Filling a run needs no quorum: one user gets 65,536 receipts, and exits their funds. Runs then follow each other until `last_height`, and deferred exits are retried only between them. A cycle of posted actions alone starts no run.
+
+**Rule 3.** It stops the second debit. But the payer can lose the fee without an outage, even if it bids from the first pending withdrawal of the pair.
+A user lists a withdrawal of another payment first, and then one with a high fee. `handle_connector_spend` resolves only the first, and defers the other to the end of the import.
+A second account's copy with the minimum fee, posted after the Payout in that block, is credited at once and takes the pair. While `DEFERRED_SPENDS` has the connector, a new withdrawal must join its list.
+
+**Rule 4.** The payer's margin holds, because `created_height` is never above the base tip.
+- Successful expiries must count toward the quota of costly operations. Each pays about 18 units for its bytes, against 48 for a refund as a due task, and a quorum can accumulate any number and log them together.
+- An expiry must fail while `DEFERRED_SPENDS` has the connector. Otherwise it refunds a withdrawal whose Payout is already imported.
+
+**Rule 5.** I found no theft while an honest watcher's lease is live. The client already judges leases at the tip, so it should accept these certificates.
+But `is_certificate_usable` accepts a funded vault after `certificate_lifetime` only if every watcher that was live **at `h`** still has its seat. Here that includes the dead watcher, which is removed about 3,360 blocks after its lapse.
+If an outage delays the registration that long, the deposit is never credited. Today's certificates omit that watcher from the live set, and survive. That check must use the live set at `L`.
+
+**What no rule can fix.** The first three rows stand. The row for the key proves less than its heading says.
+- The argument holds only while a Payout names no key and the payer posts nothing. The proposal's own policy removes the fault for a payer that waits. So a fix exists, and the test stays open because it omits that post.
+- An unsound rule could turn the test: delay a keyed exit while an unmatched Payout has equal terms. The opposing test puts its Payout after the post, so it would pass too. The delay must end if the log never returns, and the fault then returns.
+
+**The upgrade.** I found no fault. An old retry queue can outlast the start by more than `inclusion_timeout`, because each further outage renews its `last_height`.

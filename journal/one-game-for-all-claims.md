@@ -1,6 +1,6 @@
 # One won game for all of a claimant's Claims
 
-**This is a proposal by one model. No other model has reviewed it, and nothing of it is built,** not even a prototype of its presigning. Each figure is marked as measured, computed or modelled. Amounts are in full vaults of 10^10.
+**This is a proposal by one model. A model that did not write it [reviewed it](#review) by reading, and nothing of it is built,** not even a prototype of its presigning. Each figure is marked as measured, computed or modelled. Amounts are in full vaults of 10^10.
 
 ## Recommendation
 
@@ -148,3 +148,45 @@ Merging small vaults bounds the number of Claims. Neither removes the need for [
 | **A read-only input:** a transaction is valid only while a named output is unspent, and does not spend it | Every Repay reads one output of its claimant, and one Abort spends it. There are no rounds, Burns or Paddings, and `K` stays 1. |
 | A signature that commits to another input's script, and not to its txid | One Repay serves every round, if a covenant restricts who can create that script. The fallback chain goes, and the rule for Submit stays. |
 | **A timelock that counts only blocks with a fee rate below a stated one** | Outbidding then only delays, for moves and Rejects alike, and the watcher needs a fixed fee for each transaction. Only this feature removes the attack. |
+
+## Review
+
+A model that did not write the proposal read it against the fee machine and the docs, and evaluated its formulas in a separate script. It repeated no measurement. The text above is unchanged.
+
+| Part | Verdict |
+|---|---|
+| Do not build it now | Stands. |
+| Build it near 10,000 full vaults | **Broken:** at that size the fallback chain locks exits for decades. |
+| The gate, the Abort and the rule for Submit | They stand on paper. I found no false Claim that reaches its Repay without a guilty claimant and a whole timeout for the Abort. |
+| The required capital falls only above about 10,000 vaults | Needs a change: it is true of the modelled prices, and false of the capital that a node requires. |
+| Presigning cost | The arithmetic stands. It scales one measurement by `K`, and no prototype checks that. |
+| The rejected options, and the features of a base ledger | They stand. A timelock that counts only cheap blocks also delays honest Repays for as long as fees stay high. |
+
+**The fallback chain.** Let all operators vanish from a network of 10,000 full vaults, and let the watcher have the 910 vaults of capital that the moves need.
+It pays about 3,640 vaults of exits from its capital and its three general rounds. The other 6,360 take three days each, which is **52 years** (computed). Today's graph needs 11 repayments, or about 33 days.
+An operator that refused Releases earlier has already used up the general rounds of older vaults. So the graph trades a theft that capital prevents for a delay that no capital shortens.
+It needs a fallback whose rate grows with the claimant's capital before it is built at any size.
+
+**The required capital.** `compute_capital` adds a term for Rejects to the term for moves, and the second table of prices shows only the latter. Rounds would remove nearly all of the former.
+
+| Dispute capital that a node requires, with 40 operators (computed) | 800 vaults | 10,000 | 100,000 |
+|---|---|---|---|
+| Today | 860 | 43,000 | 430,000 |
+| With Aborts | 230 | 2,800 | 28,000 |
+
+The two terms are equal at about 280 vaults. So the gain begins far below 10,000, unless that bound is first tightened to the modelled prices.
+
+**The figures.**
+
+| Figures | Recomputed |
+|---|---|
+| 320 and 863 | 319.8 and 863.4 |
+| Today's Rejects, one claimant | 327.9, 42.9 and 14.0 |
+| Today's Rejects, the cheapest `k` | 24.9, 14.6 and 13.6, at `k` = 40, 12 and 2 |
+| Aborts | 50,422, 63,028 and 63,028 for one claimant, and 2,105 for 40 |
+| 85 to 150 times | 85 to 155 |
+| The price at `C` = 29, 930 and 40,000, today | 804, 10,010 and 94,800. So the last `C` is about 42,000. |
+| The price at `C` = 1, 4 and 36, with Aborts | 2,105, 10,536 and 100,175 |
+| Both rows for moves, and 86 `C` | They agree. |
+
+The recommendation rests on the 15 vaults for moves. That is one simulated schedule at 100 vaults and `C` = 1, which the tables extend to 100,000 vaults and to `C` = 9,100.
