@@ -44,7 +44,7 @@ A wallet without base coins can cancel a name only on the side ledger, so the pa
 |---|---|
 | The coin waits for 6 blocks, and is confirmed, so other payments would select it first | The record reserves it. Other devices' fundings and deposits avoid coins of that shape. |
 | A base payment's funding held the wallet's change, which would now be locked | It holds only the amount and the fee. A higher fee adds other coins. |
-| The payment no longer pays for its funding as a child | The wallet replaces a stuck funding while its change is unspent. A deposit may use half of its allowance for that. |
+| The payment no longer pays for its funding as a child | The wallet replaces a stuck funding while its change is unspent, and otherwise [adds a child](bug-stuck-funding.md). A deposit may use half of its allowance for that. |
 | A stranger could put a funding of 1 first | A funding counts only if its first input is the wallet's. |
 
 ## A wrong guess

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tovana_ledger::get_payment_record_key;
 use tovana_platform::time::{Instant, get_unix_time_ms, sleep};
-use tovana_protocol::{Address, BaseHeight, Header, decode};
+use tovana_protocol::{Address, BaseHeight, Header, SideHeight, decode};
 
 use crate::api::{Account, AccountProof, AccountProofQuery, PaymentRecord, route};
 use crate::poll::Poll;
@@ -25,6 +25,20 @@ pub struct AccountRead {
     pub account: Account,
     /// If false, no node had a recent certified root, and the account may be out of date.
     pub is_proved: bool,
+}
+
+/// Bounds the staleness of a read without the local clock.
+#[derive(Clone, Copy)]
+struct ImportBound {
+    base_height: BaseHeight,
+    /// The height of an earlier header that had imported `base_height`.
+    import_height: Option<SideHeight>,
+}
+
+impl ImportBound {
+    fn is_satisfied_by(self, header: &Header) -> bool {
+        header.base_height >= self.base_height && Some(header.height) > self.import_height
+    }
 }
 
 impl Client {
@@ -92,7 +106,7 @@ impl Client {
     ) -> Result<(Option<PaymentRecord>, bool), ClientError> {
         let parameters: PathParameters = &[&sender, &key.0];
         let poll = Poll::for_proof(self);
-        let ask = |node| self.request_proved_record(node, sender, key);
+        let ask = |node| self.request_proved_record(node, sender, key, None);
         if self.trusts_quorum
             && let Ok((record, _)) = poll.run(self, ask, |_, _| true).await
         {
@@ -115,7 +129,8 @@ impl Client {
     ) -> Result<Option<PaymentRecord>, ClientError> {
         let (start, mut import_height) = (Instant::now(), None);
         loop {
-            let ask = |node| self.request_proved_record(node, sender, key);
+            let bound = Some(ImportBound { base_height: height, import_height });
+            let ask = |node| self.request_proved_record(node, sender, key, bound);
             let last_error = match Poll::for_proof(self).run(self, ask, |_, _| true).await {
                 Ok((record, header))
                     if header.base_height >= height
@@ -139,9 +154,11 @@ impl Client {
         node: NodeClient,
         sender: Address,
         key: IdempotencyKey,
+        bound: Option<ImportBound>,
     ) -> Result<(Option<PaymentRecord>, Header), NodeError> {
         let parameters: PathParameters = &[&sender, &key.0];
-        let proof = self.request_proof(node, &route::GET_PAYMENT_RECORD_PROOF, parameters).await?;
+        let proof =
+            self.request_proof(node, &route::GET_PAYMENT_RECORD_PROOF, parameters, bound).await?;
         let value =
             self.get_verifier().verify_value(&get_payment_record_key(sender, key.0), &proof)?;
         let record = value.map(decode).transpose().map_err(NodeError::from_invalid)?;
@@ -153,16 +170,17 @@ impl Client {
         node: NodeClient,
         address: Address,
     ) -> Result<Account, NodeError> {
-        let proof = self.request_proof(node, &route::GET_ACCOUNT_PROOF, &[&address]).await?;
+        let proof = self.request_proof(node, &route::GET_ACCOUNT_PROOF, &[&address], None).await?;
         Ok(self.get_verifier().verify_account_proof(address, &proof)?)
     }
 
-    /// Returns a proof whose header is certified and recent.
+    /// Returns a proof whose header is certified, and is recent or satisfies `bound`.
     async fn request_proof(
         &self,
         node: NodeClient,
         route: &route::Route<AccountProofQuery, AccountProof>,
         parameters: PathParameters<'_>,
+        bound: Option<ImportBound>,
     ) -> Result<AccountProof, NodeError> {
         // Reads never go back, so a committee that is known to have retired cannot answer them.
         let min_height = self.get_verifier().get_newest_height();
@@ -173,7 +191,9 @@ impl Client {
             let reason = format_args!("height {} is below {min_height}", header.height);
             return Err(NodeError::from_invalid(reason));
         }
-        check_age(header)?;
+        if !bound.is_some_and(|it| it.is_satisfied_by(header)) {
+            check_age(header)?;
+        }
         self.certify_header(&node, &mut proof.certified_header).await?;
         Ok(proof)
     }

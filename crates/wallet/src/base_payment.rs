@@ -8,7 +8,9 @@ use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tovana_client::api::ErrorCode;
-use tovana_client::{ClientError, Coin, Conflict, IdempotencyKey, Wallet, generate_sequence};
+use tovana_client::{
+    ClientError, Coin, Conflict, IdempotencyKey, PendingDeposit, Wallet, generate_sequence,
+};
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::Amount;
 use tovana_protocol::base::{OutputKey, TxOut, Txid};
@@ -117,6 +119,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         fee: Option<Amount>,
     ) -> Result<Quote, Error> {
         let ((destination, amount), key) = (get_payment(record), record.get_base_key());
+        let is_requoted = key.is_some() && fee.is_none() && !record.is_whole_balance;
         let (fee, has_funding) = match key {
             None => (
                 self.get_base_payer()?.quote_payment(destination, Some(amount), fee).await?.1,
@@ -134,8 +137,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 (fee, needs_funding)
             }
         };
-        record.method = Method::BasePayment { key, fee, funding: None };
-        Ok(Quote::new(record, fee).add_merge_fee(has_funding.then_some(fee)))
+        let max_fee = is_requoted.then(|| PendingDeposit::compute_max_fee(amount, fee));
+        record.method = Method::BasePayment { key, fee, max_fee, funding: None };
+        Ok(Quote { max_fee, ..Quote::new(record, fee).add_merge_fee(has_funding.then_some(fee)) })
     }
 
     /// Gives `record`, which follows another device's transaction, a fee for the case that the base
@@ -182,6 +186,24 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
     }
 
+    /// Spends the coin of another device's funding only if the other coins are insufficient.
+    async fn sign_unkeyed_payment(
+        &self,
+        record: &Record,
+        fee: Amount,
+    ) -> Result<BaseFunding, Error> {
+        let ((destination, amount), payer) = (get_payment(record), self.get_base_payer()?);
+        let reserved = self.list_reserved_coins().await?;
+        if self.transport.get_coin_wallet().is_some()
+            && let avoided = self.list_avoided_coins().await?
+            && avoided != reserved
+            && let Ok(funding) = payer.fund_payment(destination, amount, fee, avoided).await
+        {
+            return Ok(funding);
+        }
+        payer.fund_payment(destination, amount, fee, reserved).await
+    }
+
     async fn sign_keyed_spend(
         &self,
         inputs: &[OutPoint],
@@ -216,8 +238,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         record: &mut Record,
         key_coin: Option<(IdempotencyKey, Coin)>,
     ) -> Result<(), Error> {
-        let ((destination, amount), payer) = (get_payment(record), self.get_base_payer()?);
-        let Method::BasePayment { key, fee, funding } = record.method.clone() else {
+        let payer = self.get_base_payer()?;
+        let Method::BasePayment { key, fee, max_fee, funding } = record.method.clone() else {
             unreachable!("the caller has matched the method");
         };
         let (is_new, mut lock) = (funding.is_none(), None);
@@ -226,13 +248,20 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             None => {
                 lock = Some(self.acquire_lock(COIN_LOCK).await?);
                 let (funding, fee) = match key_coin {
-                    Some(key_coin) => self.sign_keyed_payment(record, key_coin, fee).await?,
-                    None => {
-                        let reserved = self.list_reserved_coins().await?;
-                        (payer.fund_payment(destination, amount, fee, reserved).await?, fee)
+                    Some(key_coin) => {
+                        // `fee` was quoted before the funding's confirmations.
+                        let fee = match max_fee {
+                            Some(limit) => {
+                                self.get_coin_client()?.quote_base_fee().await?.min(limit).max(fee)
+                            }
+                            None => fee,
+                        };
+                        self.sign_keyed_payment(record, key_coin, fee).await?
                     }
+                    None => (self.sign_unkeyed_payment(record, fee).await?, fee),
                 };
-                record.method = Method::BasePayment { key, fee, funding: Some(funding.clone()) };
+                record.method =
+                    Method::BasePayment { key, fee, max_fee, funding: Some(funding.clone()) };
                 self.save_record(record).await.map(|()| funding)?
             }
         };
@@ -276,7 +305,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 && spender.input[0].sequence == transaction.input[0].sequence
             {
                 let is_payment = spender.output.first() == transaction.output.first();
-                if is_payment || spender.output.len() == 1 {
+                let has_anchor = spender.output.first() == Some(&build_anchor());
+                if is_payment || has_anchor || spender.output.len() == 1 {
                     return Ok(if is_payment {
                         build_paid(txid)
                     } else {
@@ -317,7 +347,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         new_fee: Amount,
     ) -> Result<(), Error> {
         let is_open = !record.is_finished();
-        let Method::BasePayment { key, fee, funding } = &mut record.method else { return Ok(()) };
+        let Method::BasePayment { key, fee, max_fee, funding } = &mut record.method else {
+            return Ok(());
+        };
+        *max_fee = None;
         let Some(funding) = funding else {
             *fee = if is_open { new_fee } else { *fee };
             return Ok(());
@@ -381,7 +414,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let fee = client.quote_base_fee().await?.min(record.rows[0].terms.amount).max(min_fee);
         self.restore_ancestors(record).await?;
         let wallet = self.get_coin_wallet()?;
-        let transaction = wallet.sign_replacement(inputs, sequence, Vec::new(), fee).await?;
+        // A spend of a funding's coin into a single output would cancel that funding's key.
+        let is_funding = self.is_funding_coin(inputs[0]).await?;
+        let outputs = Vec::from_iter(is_funding.then(build_anchor));
+        let transaction = wallet.sign_replacement(inputs, sequence, outputs, fee).await?;
         let txid = transaction.compute_txid().to_protocol();
         let report_count =
             |confirmation_count| (self.on_event)(Event::Confirmed { txid, confirmation_count });
@@ -394,6 +430,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
 pub(crate) fn build_paid(txid: Txid) -> State {
     State::Paid(Proof { txid: Some(txid), ..Proof::default() })
+}
+
+fn build_anchor() -> bitcoin::TxOut {
+    bitcoin::TxOut { value: bitcoin::Amount::ZERO, script_pubkey: bitcoin::ScriptBuf::new_p2a() }
 }
 
 fn get_payment(record: &Record) -> (OutputKey, Amount) {

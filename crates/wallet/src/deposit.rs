@@ -90,7 +90,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             // What has raised the fee of the funding counts toward the limit.
             let wallet = self.get_coin_wallet()?;
             let funding = wallet.get_client().read_transaction(outpoint.txid.to_protocol()).await?;
-            let increase = wallet.read_transaction_fee(&funding).await?.saturating_sub(fee);
+            let increase = self.sum_funding_fees(&funding).await?.saturating_sub(fee);
             deposit.max_fee = Some(max_fee.saturating_sub(increase));
         }
         let report_progress = |progress| {

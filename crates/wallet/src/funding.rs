@@ -21,18 +21,15 @@ use crate::call::{COIN_LOCK, Call};
 use crate::key_use::KeyUse;
 use crate::{Error, Event, Method, Payee, Record, Row, Signer, State, Store, Terms, Transport};
 
-/// The number of blocks that a funding may miss before its fee follows the market.
-const FUNDING_ATTEMPT_BLOCKS: u32 = 2;
-
 /// What one call remembers while it follows a key.
 #[derive(Default)]
-struct KeyTracker {
+pub(crate) struct KeyTracker {
     /// Since when the base ledger has shown no funding.
     unfunded_time: Option<Duration>,
     /// The tip at which the call first saw a funding.
-    first_tip: Option<BaseHeight>,
+    pub first_tip: Option<BaseHeight>,
     /// The tip and the transaction that the call has last tried to replace.
-    last_bid: Option<(BaseHeight, Option<Txid>)>,
+    pub last_bid: Option<(BaseHeight, Option<Txid>)>,
     last_progress: Option<(Txid, u32)>,
 }
 
@@ -129,6 +126,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 && record.list_signed_inputs().contains(&coin.outpoint)
             {
                 return Ok(Some(coin));
+            } else if is_same == Some(true) && spend.height.is_none() {
+                self.raise_early_spend_fee(record, &key_use, tracker).await?;
             }
             self.report_confirmations(record, spend.txid, &key_use, spend.height, tracker);
             self.refresh_record(record).await?;
@@ -227,11 +226,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let mut coins = wallet.list_free_coins(&avoided).await?;
         coins.sort_by_key(|coin| (Reverse(coin.amount), coin.outpoint));
         for Coin { outpoint, height, .. } in coins {
-            let is_funding = outpoint.vout == 0 && {
-                let parent = wallet.get_client().read_transaction(outpoint.txid.to_protocol());
-                matches!(&parent.await?.output[..], [_, marker, _] if marker.value.to_sat() == 0)
-            };
-            match (is_funding, height) {
+            match (self.is_funding_coin(outpoint).await?, height) {
                 (true, _) => avoided.push(outpoint),
                 (false, Some(_)) => break,
                 (false, None) => {}
@@ -240,8 +235,20 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         Ok(avoided)
     }
 
+    /// Whether `outpoint` may be the coin of a funding. Another wallet's named payment has the same
+    /// output layout, but its first input is not this wallet's.
+    pub(crate) async fn is_funding_coin(&self, outpoint: OutPoint) -> Result<bool, Error> {
+        if outpoint.vout != 0 {
+            return Ok(false);
+        }
+        let wallet = self.get_coin_wallet()?;
+        let parent = wallet.get_client().read_transaction(outpoint.txid.to_protocol()).await?;
+        Ok(matches!(&parent.output[..], [_, marker, _] if marker.value.to_sat() == 0)
+            && wallet.is_own_coin(parent.input[0].previous_output).await?)
+    }
+
     /// Reserves the coin of `funding` first.
-    async fn broadcast_funding(
+    pub(crate) async fn broadcast_funding(
         &self,
         record: &mut Record,
         funding: &Transaction,
@@ -249,61 +256,6 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         record.funding_coin = Some(OutPoint { txid: funding.compute_txid(), vout: 0 });
         self.save_listed_record(record).await?;
         self.broadcast_bid(funding).await
-    }
-
-    /// Replaces the unconfirmed funding of `key_use` if its fee is too low, and if no transaction has
-    /// spent its change.
-    async fn raise_funding_fee(
-        &self,
-        record: &mut Record,
-        &KeyUse { coin, tip, .. }: &KeyUse,
-        tracker: &mut KeyTracker,
-    ) -> Result<(), Error> {
-        let (wallet, txid) = (self.get_coin_wallet()?, coin.outpoint.txid.to_protocol());
-        let is_late =
-            tip >= tracker.first_tip.get_or_insert(tip).add_blocks(FUNDING_ATTEMPT_BLOCKS);
-        if tracker.last_bid.replace((tip, None)) == Some((tip, None)) {
-            return Ok(());
-        }
-        let (client, mut value) = (wallet.get_client(), coin.amount.to_protocol());
-        let funding = client.read_transaction(txid).await?;
-        let fee = match record.method {
-            Method::BasePayment { fee, .. } if !record.is_cancelling => {
-                value = value.max(record.rows[0].terms.amount.saturating_add(fee));
-                fee
-            }
-            _ if !is_late => return Ok(()),
-            // Half of the increase is left for the deposit itself.
-            Method::Deposit { fee, max_fee, .. } if !record.is_cancelling => {
-                self.quote_package_fee(&funding).await?.min(Amount(fee.0.midpoint(max_fee.0)))
-            }
-            _ => self.quote_package_fee(&funding).await?.min(value),
-        };
-        if fee <= wallet.read_transaction_fee(&funding).await? || funding.output.len() != 3 {
-            return Ok(());
-        }
-        let _lock = self.acquire_lock(COIN_LOCK).await?;
-        let [first, change] = [0, 2].map(|vout| OutPoint { vout, ..coin.outpoint });
-        if client.get_spend(first).await?.or(client.get_spend(change).await?).is_some() {
-            return Ok(());
-        }
-        let inputs = Vec::from_iter(funding.input.iter().map(|input| input.previous_output));
-        let mut outputs = funding.output[..2].to_vec();
-        outputs[0].value = value.to_bitcoin();
-        let avoided = [self.list_avoided_coins().await?, vec![first, change]].concat();
-        let sequence = funding.input[0].sequence;
-        match wallet.sign_extended_spend(&inputs, sequence, outputs, fee, &avoided).await {
-            Ok(replacement) => self.broadcast_funding(record, &replacement).await,
-            Err(ClientError::InsufficientCoins { .. }) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// Returns the fee with which `transaction` also pays for its unconfirmed ancestors.
-    async fn quote_package_fee(&self, transaction: &Transaction) -> Result<Amount, Error> {
-        let wallet = self.get_coin_wallet()?;
-        let count = 1 + wallet.list_unsettled_ancestors(transaction).await?.len() as u64;
-        Ok(Amount(wallet.get_client().quote_base_fee().await?.0.saturating_mul(count)))
     }
 
     /// Spends the key's coin back to the wallet, once for each block and each rival.
@@ -324,9 +276,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             rival_fee = wallet.read_transaction_fee(&payment).await?;
         }
         // A package's rate is the mean fee, rounded down, of a transaction and its unconfirmed ancestors.
-        let increase = Amount(1 + u64::from(coin.height.is_none()));
-        let fee =
-            wallet.get_client().quote_base_fee().await?.max(rival_fee.saturating_add(increase));
+        let package_size = 1 + u64::from(coin.height.is_none());
+        let quote = wallet.get_client().quote_base_fee().await?.0.saturating_mul(package_size);
+        let fee = Amount(quote).max(rival_fee.saturating_add(Amount(package_size)));
         let fee = fee.min(coin.amount.to_protocol());
         let inputs = [coin.outpoint];
         self.broadcast_bid(
@@ -338,7 +290,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     /// Ignores the refusal of a `transaction` that has lost to another. The next read shows which.
-    async fn broadcast_bid(&self, transaction: &Transaction) -> Result<(), Error> {
+    pub(crate) async fn broadcast_bid(&self, transaction: &Transaction) -> Result<(), Error> {
         match self.get_coin_client()?.broadcast_transaction(transaction).await {
             Err(error) if error.is_temporary_rejection() => Ok(()),
             result => Ok(result?),
@@ -415,7 +367,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 fn add_unlisted_row(record: &mut Record, terms: Terms) {
     if let Payee::Base(_) = terms.payee {
         let key = record.get_base_key();
-        record.method = Method::BasePayment { key, fee: Amount::ZERO, funding: None };
+        record.method =
+            Method::BasePayment { key, fee: Amount::ZERO, max_fee: None, funding: None };
     }
     (record.rows, record.unlisted_state) = (vec![Row::new(terms)], None);
 }

@@ -20,6 +20,7 @@ mod deposit;
 mod engine;
 mod error;
 mod funding;
+mod funding_fee;
 mod identifier;
 pub mod json;
 mod key_use;

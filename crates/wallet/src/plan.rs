@@ -295,7 +295,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 Method::Deposit { key, fee, max_fee, certified: None }
             }
             (Kind::BasePayment, _, key) => {
-                Method::BasePayment { key, fee: Amount::ZERO, funding: None }
+                Method::BasePayment { key, fee: Amount::ZERO, max_fee: None, funding: None }
             }
         };
         let (created_ms, is_reported) = (self.transport.get_unix_time_ms(), request.key.is_some());

@@ -69,6 +69,9 @@ pub enum Method {
         #[serde(default)]
         key: Option<IdempotencyKey>,
         fee: Amount,
+        /// If the request had a key and no fee: the limit of a new quote at the time of signing.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        max_fee: Option<Amount>,
         funding: Option<BaseFunding>,
     },
 }

@@ -1,5 +1,6 @@
 //! The SDK against nodes that lie, stall and lose answers.
 
+mod clock_skew;
 mod custody;
 mod deposits;
 mod eras;

@@ -215,6 +215,7 @@ async fn serve_node(node: Node) -> String {
         .route(route::GET_ACCOUNT.path, get(get_account))
         .route(route::LIST_ACCOUNTS.path, post(list_accounts))
         .route(route::GET_ACCOUNT_PROOF.path, get(prove_account))
+        .route(route::GET_PAYMENT_RECORD_PROOF.path, get(prove_unused_key))
         .route(route::GET_RECEIPT_BY_NONCE.path, get(get_receipt_by_nonce))
         .route(route::LIST_COMMITTEE_CHANGES.path, get(list_changes))
         .route(route::FIND_HEADER.path, get(async || axum::http::StatusCode::NOT_FOUND))
@@ -293,8 +294,19 @@ impl Chain {
     fn prove_account(
         &mut self,
         address: Address,
+        account: (Amount, u64),
+        age: Duration,
+    ) -> AccountProof {
+        self.prove_key(address, account, age, None)
+    }
+
+    /// Like [`Self::prove_account`]. With `record_key`, it proves that this has no payment record.
+    fn prove_key(
+        &mut self,
+        address: Address,
         (balance, nonce): (Amount, u64),
         age: Duration,
+        record_key: Option<Digest>,
     ) -> AccountProof {
         let (mut tree, key) = (Tree::default(), get_account_key(&address));
         tree.set(key, &tovana_ledger::Account { balance, nonce }.to_bytes());
@@ -310,6 +322,7 @@ impl Chain {
             parent_state_root: state.compute_root(),
             ..Header::from_genesis(&self.genesis)
         });
+        let key = record_key.map_or(key, |it| tovana_ledger::get_payment_record_key(address, it));
         AccountProof { certified_header, state, path: tree.prove(&key) }
     }
 
@@ -509,6 +522,15 @@ async fn prove_account(
         Behaviour::SendsGarbage => AccountProof { path: forged.path, ..proof },
         _ => proof,
     }))
+}
+
+/// The header is 10 s behind the client's clock.
+async fn prove_unused_key(
+    State(node): State<Node>,
+    Path((address, key)): Path<(Address, Digest)>,
+) -> Json<AccountProof> {
+    let (account, age) = ((STARTING_BALANCE, 0), Duration::from_secs(10));
+    Json(node.chain.lock().prove_key(address, account, age, Some(key)))
 }
 
 async fn get_receipt_by_nonce(

@@ -169,7 +169,11 @@ pub fn import_base_payment(
     let destination = payment.as_ref().and_then(|it| it.get_key()).unwrap_or(OutputKey([0; 32]));
     let terms = Terms::new(Payee::Base(destination), payment.map_or(Amount::ZERO, |it| it.amount));
     let funding = Some(BaseFunding { transaction, ancestors, anchor_vout: None });
-    Record::new(id, Method::BasePayment { key: None, fee, funding }, vec![Row::new(terms)])
+    Record::new(
+        id,
+        Method::BasePayment { key: None, fee, max_fee: None, funding },
+        vec![Row::new(terms)],
+    )
 }
 
 /// Imports work whose rows are all paid or failed, and whose outcome was reported.
@@ -179,7 +183,7 @@ pub fn import_finished(id: String, kind: Kind, rows: Vec<(Terms, State)>) -> Rec
         Kind::Transfer => Method::LegacyTransfers { is_abandoned: false },
         Kind::Withdrawal | Kind::Exit => Method::Withdrawal { fee, is_forced: kind == Kind::Exit },
         Kind::Deposit => Method::Deposit { key: None, fee, max_fee: fee, certified: None },
-        Kind::BasePayment => Method::BasePayment { key: None, fee, funding: None },
+        Kind::BasePayment => Method::BasePayment { key: None, fee, max_fee: None, funding: None },
     };
     let rows = rows.into_iter().map(|(terms, state)| Row { state, ..Row::new(terms) }).collect();
     Record { is_reported: true, ..Record::new(id, method, rows) }

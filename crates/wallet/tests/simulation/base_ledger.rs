@@ -39,7 +39,7 @@ pub struct BaseLedger {
     pub is_down: bool,
     /// Whether the blocks take no transaction, which stands for a long time between two.
     pub is_stalled: bool,
-    /// The fee that the market asks. A lower one misses every block.
+    /// The fee that the market asks. A package with a lower mean misses every block.
     pub market_fee: u64,
 }
 
@@ -97,8 +97,11 @@ impl BaseLedger {
 
     pub fn mine_until(&mut self, height: BaseHeight) {
         let waiting = Vec::from_iter(self.list_unconfirmed().map(|it| it.1.clone()));
-        let mut selected = waiting.clone();
-        selected.retain(|it| !self.is_stalled && self.compute_fee(it) >= self.market_fee);
+        let packages = waiting.iter().map(|it| self.list_package(it)).filter(|package| {
+            let fee: u64 = package.iter().map(|it| self.compute_fee(it)).sum();
+            !self.is_stalled && fee / package.len() as u64 >= self.market_fee
+        });
+        let selected = Vec::from_iter(packages.flatten());
         if self.is_stalled || self.market_fee > 1 {
             self.ledger.clear_mempool();
             selected.into_iter().for_each(|it| drop(self.ledger.submit_transaction(it)));
@@ -147,6 +150,17 @@ impl BaseLedger {
             Ok(()) => ().into_response(),
             Err(rejection) => (StatusCode::UNPROCESSABLE_ENTITY, Json(rejection)).into_response(),
         }
+    }
+
+    /// Lists the unconfirmed ancestors of `transaction`, parents first, and then `transaction`.
+    fn list_package(&self, transaction: &Transaction) -> Vec<Transaction> {
+        let mut package = vec![transaction.clone()];
+        for (txid, candidate) in Vec::from_iter(self.list_unconfirmed()).into_iter().rev() {
+            if package.iter().flat_map(|it| &it.input).any(|it| it.previous_output.txid == *txid) {
+                package.insert(0, candidate.clone());
+            }
+        }
+        package
     }
 
     fn list_unconfirmed(&self) -> impl Iterator<Item = &(Txid, Transaction)> {

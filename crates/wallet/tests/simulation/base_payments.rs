@@ -50,16 +50,16 @@ struct History {
     outcome_counts: Mutex<BTreeMap<String, usize>>,
 }
 
-fn build_named(index: u32) -> Request {
+pub fn build_named(index: u32) -> Request {
     let rows = vec![build_terms(Kind::BasePayment, index, AMOUNT)];
     Request { key: Some(format!("name {index}")), ..Request::new(Kind::BasePayment, rows) }
 }
 
-fn with_base<R>(world: &SharedWorld, use_base: impl FnOnce(&mut BaseLedger) -> R) -> R {
+pub fn with_base<R>(world: &SharedWorld, use_base: impl FnOnce(&mut BaseLedger) -> R) -> R {
     use_base(world.lock().base.as_mut().unwrap())
 }
 
-fn count_payments(world: &SharedWorld, request: &Request) -> usize {
+pub fn count_payments(world: &SharedWorld, request: &Request) -> usize {
     let Payee::Base(key) = request.rows[0].payee else { return 0 };
     with_base(world, |base| base.list_payments(key).len())
 }
@@ -243,7 +243,7 @@ fn each_name_pays_base_coins_once_and_has_one_final_state() {
     run_schedules(SCHEDULE_COUNT, run_schedule);
 }
 
-fn run_with_coins(test: impl AsyncFnOnce(&Fixture)) {
+pub fn run_with_coins(test: impl AsyncFnOnce(&Fixture)) {
     Fixture::run(Era::NEWEST, async |fixture| {
         BaseLedger::start(&fixture.world, &COIN_AMOUNTS).await;
         test(fixture).await;
@@ -251,7 +251,7 @@ fn run_with_coins(test: impl AsyncFnOnce(&Fixture)) {
 }
 
 /// Runs `request`, and kills it when it reports the `count`-th transaction.
-async fn interrupt_at_transaction(fixture: &Fixture, request: Request, count: usize) {
+pub async fn interrupt_at_transaction(fixture: &Fixture, request: Request, count: usize) {
     let (txids, reached) = (Mutex::new(Vec::new()), tokio::sync::Notify::new());
     let on_event = |event| {
         if let (Event::Confirmed { txid, .. }, txids) = (event, &mut *txids.lock()) {

@@ -10,6 +10,7 @@ mod devices;
 mod earlier_keys;
 mod exits;
 mod fixture;
+mod funding_coins;
 mod interruptions;
 mod known_faults;
 mod links;

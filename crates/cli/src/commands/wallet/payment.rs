@@ -133,9 +133,19 @@ fn describe_plan(plan: &Plan) -> (serde_json::Value, String) {
                 text,
             )
         }
-        Kind::BasePayment => (
-            json!({ "amount": amount, "fee": fee, "merge_fee": merge_fee, "destination": payee }),
-            format!("Sending {amount} in base coins to {payee}. Fee: {fee}.{merge_note}"),
-        ),
+        Kind::BasePayment => {
+            let mut value = json!({ "amount": amount, "fee": fee, "merge_fee": merge_fee, "destination": payee });
+            let mut limit_note = String::new();
+            if let Some(max_fee) = max_fee {
+                value["max_fee"] = json!(max_fee);
+                limit_note = format!(", or up to {max_fee} if base fees rise");
+            }
+            (
+                value,
+                format!(
+                    "Sending {amount} in base coins to {payee}. Fee: {fee}{limit_note}.{merge_note}"
+                ),
+            )
+        }
     }
 }
