@@ -28,6 +28,8 @@ async fn named_base_payment_is_made_once_and_never_after_its_cancellation() -> a
     first.kill_at_event(&build_command("may"), "confirmed").await;
     assert_eq!(second.run_wallet(&["lookup", "may"]).await["state"], "open");
     devnet.base_admin.mine_blocks(6).await?;
+    first.kill_at_event(&["resume", "may"], "confirmed").await;
+    assert_eq!(count_payments().await?, 1, "the payment is in the mempool");
     first.kill_at_event(&["resume", "may", "--fee=900"], "confirmed").await;
     devnet.base_admin.set_block_interval(block_interval).await?;
     let repeat = second.run_wallet(&build_command("may")).await;
@@ -45,6 +47,9 @@ async fn named_base_payment_is_made_once_and_never_after_its_cancellation() -> a
     // One device cancels an unconfirmed payment, and another a name that has no funding.
     devnet.base_admin.set_block_interval(None).await?;
     first.kill_at_event(&build_command("june"), "confirmed").await;
+    devnet.base_admin.mine_blocks(6).await?;
+    first.kill_at_event(&["resume", "june"], "confirmed").await;
+    assert_eq!(count_payments().await?, 2, "the payment is in the mempool");
     first.kill_at_event(&["cancel", "june"], "confirmed").await;
     devnet.base_admin.set_block_interval(block_interval).await?;
     second.run_wallet(&["cancel", "july"]).await;

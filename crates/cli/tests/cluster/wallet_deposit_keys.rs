@@ -141,7 +141,8 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
     let devnet = Devnet::start(fixture.options.build_devnet_config()).await?;
     let (client, admin) = (Client::new(devnet.network.clone())?, &devnet.base_admin);
     // Each case has its own account, so that their coins are separate.
-    let keys = [0, 1, 2, 3, 4].map(|index| devnet.config.get_accounts().derive_account_keys(index));
+    let keys =
+        [0, 1, 2, 3, 4, 5, 6].map(|index| devnet.config.get_accounts().derive_account_keys(index));
     let start_device = |index: usize| {
         let transport = ClientTransport::new(Wallet::new(client.clone(), keys[index].clone()));
         Engine::new(MemoryStore::default(), transport, keys[index].clone())
@@ -159,8 +160,8 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
     for index in 0..keys.len() {
         request_coin(index, 1_000_000).await?;
     }
-    // Two devices stop with a signed deposit, and two after their funding.
-    let devices = [0, 1, 2, 3].map(start_device);
+    // Three devices stop with a signed deposit, and three after their funding.
+    let devices = [0, 1, 2, 3, 4, 5].map(start_device);
     admin.set_block_interval(None).await?;
     for (index, device) in devices.iter().enumerate() {
         let is_funded = |event: &Event| matches!(event, Event::Confirmed { .. });
@@ -173,13 +174,13 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
         admin.drop_transactions(None).await?;
     }
     // The last device is still running when its funding is dropped.
-    let (last_device, funded) = (start_device(4), Notify::new());
+    let (last_device, funded) = (start_device(6), Notify::new());
     let report_funded = |event| {
         if matches!(event, Event::Confirmed { .. }) {
             funded.notify_one();
         }
     };
-    let mut paused = Box::pin(last_device.pay(build_request(4), &report_funded));
+    let mut paused = Box::pin(last_device.pay(build_request(6), &report_funded));
     tokio::select! {
         biased;
         () = funded.notified() => {}
@@ -217,9 +218,23 @@ async fn stored_deposit_that_the_base_ledger_dropped_obeys_its_key() -> anyhow::
     let report = devices[2].cancel("may", &|_| {}).await?;
     assert!(matches!(report.outcome, Outcome::Failed(Failure::Cancelled)), "{report:?}");
 
+    // Another device cancels the name of a signed deposit.
+    let cancellation = start_device(4).cancel("may", &|_| {}).await?;
+    for report in [cancellation, devices[4].resume("may", Default::default(), &|_| {}).await?] {
+        assert!(matches!(report.outcome, Outcome::Failed(Failure::Cancelled)), "{report:?}");
+    }
+
+    // Another device spends the input of the funding, and so `resume` must fund again.
+    let rows = vec![Terms::new(Payee::Base(keys[5].claim.get_output_key()), Amount(1))];
+    let payment = start_device(5).pay(Request::new(Kind::BasePayment, rows), &|_| {}).await?;
+    for report in [payment, devices[5].resume("may", Default::default(), &|_| {}).await?] {
+        assert!(matches!(report.outcome, Outcome::Paid), "{report:?}");
+    }
+
     let start = devnet.config.starting_balance.0;
+    let credited = start + AMOUNT.0;
     for (keys, expected) in
-        keys.iter().zip([start + AMOUNT.0, start - 110, start, start, start + AMOUNT.0])
+        keys.iter().zip([credited, start - 110, start, start, start, credited, credited])
     {
         assert_eq!(client.get_account(keys.get_address()).await?.balance.0, expected);
     }
