@@ -5,5 +5,6 @@
 - **Cause.** Every block woke every stream, and each scanned the index in a blocking task of its own.
 - **Fix.** One task decodes each new segment while any stream is open, and wakes only the streams of its recipients. It
   wakes all after a rollback, a takeover or a step of over 256 segments.
-- **Cost.** A node with a stream decodes each operation once more.
+- **Cost.** A node with a stream decodes each operation once more. Each stream still reads once a minute, because its
+  position would otherwise fall into the archive.
 - **Tests.** `idle_payment_streams_read_nothing_for_blocks_that_pay_others`.

@@ -3,16 +3,21 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tovana_protocol::{Address, Operation};
 
 use crate::chain::Chain;
+use crate::runtime::Instant;
 use crate::{StoreError, run_blocking};
 
 /// After a longer step of the log, it is cheaper that each stream reads the index.
 const MAX_DECODED_SEGMENTS: u64 = 256;
+
+/// Each stream moves its position this often, so that its next payment needs no read of the archive.
+const ADVANCE_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct PaymentWaiters(Mutex<HashMap<Address, watch::Sender<()>>>);
@@ -62,10 +67,14 @@ impl PaymentWaiters {
 pub async fn wake_payment_waiters(chain: Arc<Chain>) -> StoreError {
     let mut start = chain.get_view().header.segment_count;
     chain.payment_waiters.wake_recipients(None);
+    let mut advance_time = Instant::now();
     loop {
         let end =
             chain.wait_for_view(|it| it.header.segment_count > start).await.header.segment_count;
-        if !chain.payment_waiters.0.lock().is_empty() {
+        if advance_time.elapsed() >= ADVANCE_INTERVAL {
+            advance_time = Instant::now();
+            chain.payment_waiters.wake_recipients(None);
+        } else if !chain.payment_waiters.0.lock().is_empty() {
             let reader = Arc::clone(&chain);
             let recipients = run_blocking(move || list_recipients(&reader, start..end)).await;
             chain.payment_waiters.wake_recipients(recipients);

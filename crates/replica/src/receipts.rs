@@ -46,7 +46,7 @@ impl Chain {
         runtime::timeout(INDEX_TIMEOUT, coverage).await.ok();
         pool.run_work(move || {
             chain.metrics.index_reads.inc();
-            chain.index.access(|index| {
+            chain.index.read_for_client(|index| {
                 // The index may have been replaced meanwhile.
                 let lag = segment_count.saturating_sub(*chain.indexed_count.borrow());
                 if lag > 0 {

@@ -14,7 +14,8 @@ use tokio::task::JoinSet;
 use tovana_bridge::compute_claim_txid;
 use tovana_chain::ToBitcoin as _;
 use tovana_circuit::StageId;
-use tovana_client::api::route;
+use tovana_client::NodeError;
+use tovana_client::api::{ErrorCode, route};
 use tovana_dispute::graph::{assert, challenge};
 use tovana_guard::peer_requests::ListSweeps;
 use tovana_harness::devnet::{BlockConsumer, Devnet, DevnetConfig, Links, NodeAddresses, NodeId};
@@ -125,9 +126,25 @@ async fn erasing_every_node_as_soon_as_the_last_is_ready_loses_nothing() -> Resu
     let channels = list_channels().await?;
     assert!(list_graphs(WATCHER).len() >= VAULT_COUNT && !channels.is_empty());
 
+    // A presigning round that times out leaves a graph of no vault, which no node fetches again.
+    let mut unregistered = BTreeSet::new();
+    for path in BTreeSet::from_iter(devnet.config.list_members().into_iter().flat_map(list_graphs))
+    {
+        let key = path.to_str().and_then(|name| name.strip_prefix("record-")?.get(..8));
+        let index =
+            u32::from_str_radix(key.context("a graph's file has no index")?, 16)?.swap_bytes();
+        if let Err(NodeError::Refused(error)) =
+            watcher.call(&route::GET_VAULT, &[&index], &()).await
+            && error.code == ErrorCode::NotFound
+        {
+            unregistered.insert(path);
+        }
+    }
+    assert!((&list_graphs(WATCHER) - &unregistered).len() >= VAULT_COUNT);
+
     // The watcher's second turn needs the backups that the restored operators hold.
     for node in [WATCHER].into_iter().chain(devnet.list_operators()).chain([WATCHER]) {
-        let expected = list_graphs(node);
+        let expected = &list_graphs(node) - &unregistered;
         devnet.kill_nodes(&[node]);
         devnet.erase_data(node)?;
         devnet.start_node(node)?;

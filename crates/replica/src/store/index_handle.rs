@@ -58,6 +58,18 @@ impl IndexHandle {
         })
     }
 
+    /// Like [`Self::access`], for a client. Its error ends no task, so a failure of the device is
+    /// recorded too.
+    pub fn read_for_client<T>(
+        &self,
+        read: impl FnOnce(&Index) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.access(read).map_err(|error| match error {
+            StoreError::Index(cause) if is_device_error(&cause) => self.record_damage(*cause),
+            error => error,
+        })
+    }
+
     /// Makes the supervisor replace the index. Returns the error with which the caller must end.
     pub fn record_damage(&self, cause: StoreError) -> StoreError {
         self.damage.send_if_modified(|it| it.replace(cause).is_none());
@@ -72,9 +84,16 @@ impl IndexHandle {
     pub async fn wait_for_damage(self: &Arc<Self>) -> Result<(), StoreError> {
         self.damage.subscribe().wait_for(Option::is_some).await.ok();
         let Some(error) = self.damage.borrow().clone() else { return Ok(()) };
-        // A full disk poisons the database too.
+        // A full disk poisons the database too, and one failed read shows no bad sector.
         let handle = Arc::clone(self);
-        if error.is_poisoned() && !run_blocking(move || handle.has_corrupt_table()).await {
+        let is_confirmed = match &error {
+            error if error.is_poisoned() => run_blocking(move || handle.has_corrupt_table()).await,
+            error if is_device_error(error) => {
+                run_blocking(move || handle.read_all_rows().is_err()).await
+            }
+            _ => true,
+        };
+        if !is_confirmed {
             return Err(blame_index(error));
         }
         tracing::warn!(%error, "the history index is damaged");
@@ -83,10 +102,13 @@ impl IndexHandle {
 
     /// Reads every row. Blocks the thread.
     pub(super) fn has_corrupt_table(&self) -> bool {
+        self.read_all_rows().is_err_and(|error| tovana_chain::is_corruption(&error))
+    }
+
+    fn read_all_rows(&self) -> fjall::Result<()> {
         let guard = self.index.read_recursive();
         let keyspaces = guard.iter().flat_map(|it| [&it.entries, &it.statements, &it.subjects]);
-        let result = keyspaces.flat_map(|it| it.iter()).try_for_each(|row| row.value().map(drop));
-        result.is_err_and(|error| tovana_chain::is_corruption(&error))
+        keyspaces.flat_map(|it| it.iter()).try_for_each(|row| row.value().map(drop))
     }
 
     /// Deletes the directory, because the library replays a cleared keyspace's clear at each start,
@@ -105,4 +127,12 @@ impl IndexHandle {
 /// A compaction that reads a corrupt table poisons the database.
 fn may_be_damage(error: &StoreError) -> bool {
     error.is_corruption() || error.is_poisoned()
+}
+
+/// The index is derived from the log, so a new one loses nothing if the error lasts.
+fn is_device_error(error: &StoreError) -> bool {
+    const EIO: i32 = 5;
+    let StoreError::Database(cause) = error else { return false };
+    matches!(&**cause, fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause))
+        if cause.raw_os_error() == Some(EIO))
 }

@@ -162,3 +162,15 @@ fn a_failed_write_of_the_index_is_no_damage() {
     drop(stores);
     assert_eq!(fixture.open_stores().read_counts()[0], 3);
 }
+
+#[tokio::test]
+async fn failed_read_of_an_intact_index_ends_the_replica_and_keeps_the_index() {
+    let mut fixture = Fixture::new();
+    let stores = fixture.open_stores();
+    fixture.append_segments(&stores, 1).unwrap();
+    let index = Arc::new(stores.index);
+    let error = fjall::Error::Io(std::io::Error::from_raw_os_error(5));
+    let result = index.read_for_client(|_| Err::<(), _>(blame_index(error)));
+    assert!(matches!(result, Err(StoreError::IndexDamaged)), "the failure is not recorded");
+    assert!(matches!(index.wait_for_damage().await, Err(StoreError::Index(_))));
+}
