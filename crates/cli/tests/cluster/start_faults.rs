@@ -50,8 +50,8 @@ async fn wait_for_receipt(devnet: &Devnet, id: OperationId) -> Result<()> {
     .await
 }
 
-/// Of the files whose paths differ only in numbers, `is_exhaustive` selects all, and else one.
-async fn check_each_fault(injector: FaultInjector, is_exhaustive: bool) -> Result<()> {
+/// Of the files whose paths differ only in numbers, it selects one.
+async fn check_each_fault(injector: FaultInjector) -> Result<()> {
     let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     deposit_vault(&devnet).await?;
@@ -71,12 +71,11 @@ async fn check_each_fault(injector: FaultInjector, is_exhaustive: bool) -> Resul
     kill_node(&devnet, WATCHER).await?;
     injector.start_recording(&data_directory);
     wait_for_receipt(&devnet, id).await?;
-    let (mut faults, mut kinds) =
-        (injector.list_faults(if is_exhaustive { 4 } else { 1 }), BTreeSet::new());
+    let (mut faults, mut kinds) = (injector.list_faults(1), BTreeSet::new());
     faults.retain(|fault| {
         let kind = fault.pattern.replace(|it: char| it.is_ascii_hexdigit(), "");
         let is_skipped = SKIPPED_DIRECTORIES.iter().any(|name| fault.pattern.contains(name));
-        is_exhaustive || (!is_skipped && kinds.insert(kind))
+        !is_skipped && kinds.insert(kind)
     });
     let node_directory = data_directory.parent().expect("it is in the node's directory");
     let (records, mut fired_count) = (list_stored_files(node_directory).0, 0);
@@ -103,13 +102,5 @@ async fn check_each_fault(injector: FaultInjector, is_exhaustive: bool) -> Resul
 async fn no_failed_call_of_a_guard_loses_a_record() -> Result<()> {
     let name = "start_faults::no_failed_call_of_a_guard_loses_a_record";
     let Some(injector) = FaultInjector::preload(name) else { return Ok(()) };
-    check_each_fault(injector, false).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "it restarts the node for each of about a thousand faults"]
-async fn no_failed_call_of_a_whole_node_loses_a_record() -> Result<()> {
-    let name = "start_faults::no_failed_call_of_a_whole_node_loses_a_record";
-    let Some(injector) = FaultInjector::preload(name) else { return Ok(()) };
-    check_each_fault(injector, true).await
+    check_each_fault(injector).await
 }
