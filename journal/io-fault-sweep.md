@@ -23,8 +23,8 @@ A fault names an operation, a file and a call's number, because threads change t
 | `no_failed_call_at_the_start_of_an_operator_loses_a_vote` | The same for the consensus journal: 16 |
 | `no_failed_call_of_a_guard_loses_a_record` | The first call of each kind on each kind of a real guard's files: 132 of 140 fired |
 
-A sweep of up to four calls of each kind on each file of both processes had about a thousand faults. It was removed,
-because it had not ended after ten minutes.
+A sweep of up to four calls of each kind on each file of both processes had about a thousand faults. It passed once, in
+649 s, and was removed because CI runs every test.
 
 ## Limits
 
