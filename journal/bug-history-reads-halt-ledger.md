@@ -8,8 +8,9 @@
   its permit on its own task, so an abandoned one costs nothing. Each class has a pool. Threads with a lower priority
   were rejected: they hold the log's locks, and would starve on a busy machine.
 - **Broken once.** Another model hung the archive while eight streams resumed from old positions, which delayed every
-  live stream by 8 s. A stream's page or a receipt at an archived position now takes the archive's pool.
-- **Cost.** A node reads two pages of history at a time, and refuses a page that has waited 3 s. A page of history and a
-  search by nonce learn only while they run that they need the archive, so a copy that hangs can hold their permits.
+  live stream by 8 s. A stream's page, a receipt at an archived position and a search for an old nonce now take the
+  archive's pool.
+- **Cost.** A node reads two pages of history at a time, and refuses a page that has waited 3 s. A page of history learns
+  only while it runs that it needs the archive, so a copy that hangs can hold both permits.
 - **Tests.** `work_holds_a_permit_and_never_runs_without_one`,
   `no_route_starts_a_blocking_task_outside_a_pool`.

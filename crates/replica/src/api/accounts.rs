@@ -21,7 +21,7 @@ use tovana_protocol::{Address, Digest, MAX_SEGMENT_OPERATIONS, Operation, Receip
 use super::LedgerSource;
 use super::event_id::EventId;
 use crate::chain::Chain;
-use crate::client_pools::{HISTORY_PAGES, LOOKUPS, STREAM_PAGES};
+use crate::client_pools::{ARCHIVE_READS, HISTORY_PAGES, LOOKUPS, STREAM_PAGES};
 use crate::payment_waiters::PaymentWaiter;
 use crate::segment::Position;
 use crate::store::{Direction, Index};
@@ -84,8 +84,12 @@ pub async fn get_receipt(
         Ok(is_match.then_some(position))
     };
     let message = format!("the log has no action by {sender} with nonce {nonce}");
-    let position =
-        replica.find_in_log(|| replica.chain.read_index(&LOOKUPS, find), message).await?;
+    let is_old = move |_: &Chain, index: &Index, view: &View| {
+        index.may_read_archive(&sender, nonce, view.get_end_position())
+    };
+    let is_old = replica.chain.read_index(&LOOKUPS, is_old).await?;
+    let pool = if is_old { &ARCHIVE_READS } else { &LOOKUPS };
+    let position = replica.find_in_log(|| replica.chain.read_index(pool, find), message).await?;
     let receipt = replica.chain.build_receipt(&LOOKUPS, position).await?;
     Ok(Json(replica.release_receipt(receipt, request.as_ref()).await?))
 }

@@ -191,6 +191,22 @@ impl Index {
         Ok(None)
     }
 
+    /// Whether [`Self::find_nonce`] can read the archive. This reads only local keys.
+    pub fn may_read_archive(
+        &self,
+        sender: &Address,
+        nonce: u64,
+        end: Position,
+    ) -> Result<bool, StoreError> {
+        let start = self.get_positions(Tier::Local).start;
+        if start == 0 {
+            return Ok(false);
+        }
+        let mut entries =
+            self.scan(Direction::Sent as u8, &sender.0, start..end.0.max(start), Order::Ascending);
+        Ok(entries.next().transpose()?.is_none_or(|(_, first_nonce)| first_nonce > nonce))
+    }
+
     fn get_positions(&self, tier: Tier) -> Range<u64> {
         let boundary = self.archived.get_value().get_end_position();
         match tier {
