@@ -11,7 +11,7 @@ Six models that did not write the code tested on real processes. Three took `cec
 | The clients | 7, of which 6 regressions | Fixed, except a named payment of nearly all coins after a rise of fees, and new signers at an old gateway. |
 | The nodes | 3, of which 2 regressions | Fixed, except an emptied archive directory. Of three recorded runs, one had a real violation: an erased operator blocked its own key. |
 
-No other model has attacked the repairs of those 14 finds. Their finders' scripts were rerun, except that of the skewed clock.
+No other model has run attacks on the repairs of those 14 finds, apart from two of the fee machine's. Their finders' scripts were rerun, except that of the skewed clock.
 
 ## Changed tests
 
