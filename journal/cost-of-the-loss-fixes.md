@@ -20,6 +20,8 @@ took many cores, so its rows compare nothing but fees.
 | First | `cec27684` | 70101 | 9.6% | **Fails** on both limits | 450, 3,228 | 493 of 500 | 1,069 |
 | Second | Late | 70103 | 1.3% | Passes | 104, 558 | All, within 8 | 955 |
 | Second | `cec27684` | 70103 | 0.4% | Passes | 71, 344 | All, within 8 | 918 |
+| Second | Late | 70104 | 0.6% | Passes | 105, 389 | All, within 8 | 1,006 |
+| Second | `cec27684` | 70104 | 0.1% | Passes | 66, 350 | All, within 8 | 938 |
 
 `tovana scenario challenge-flood --accounts 20000 --transfer-rate 300 --short-windows --seed 70102`, because the full size
 needs more disk than the machine had:
@@ -32,9 +34,9 @@ needs more disk than the machine had:
 
 ## What it shows
 
-The flood's margin and fees are unchanged. In the one comparable pair, the main job is slower and takes 37 MiB more. Its
-slowest certification took 6.9 s with four dropouts, against 0.8 s with none. One pair does not separate that from noise,
-and no cause was traced. Candidates are the guard's write of its custody each second, its fetch of the head's vaults after
+The flood's margin and fees are unchanged. In both comparable pairs the main job is slower: its p50 is about 35 ms
+higher, and an operator takes 37 and 68 MiB more. The slowest certification took 6.9 and 5.0 s, against 0.8 s.
+No cause was traced. Candidates are the guard's write of its custody each second, its fetch of the head's vaults after
 each import, the signature on each request between replicas, and the checks of the archive's copies.
 
 ## The scripts of the finders
